@@ -2,6 +2,7 @@ package dev.weft.weave.plain;
 
 import dev.weft.weave.analysis.LineCalls;
 import dev.weft.weave.code.Names;
+import dev.weft.weave.plain.Effect.Gives;
 import dev.weft.weave.plain.Node.Kind;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.Opcode;
@@ -237,7 +238,9 @@ final class Calls {
     private @Nullable Effect maybeEffect(Target target) {
         String owner = target.owner();
         if (LineCalls.isOfLogging(owner) && !owner.startsWith("java/")) {
-            return Effect.LOGS;
+            String result = target.resultType();
+            return Effect.logging(
+                    result.endsWith("Builder") ? Gives.VIEW : JdkMethods.isContainer(result) ? Gives.NEW : Gives.VALUE);
         }
         if (LineCalls.isMeter(owner)) {
             return Effect.OUTSIDE;
@@ -248,7 +251,7 @@ final class Calls {
     Set<Node> invokeDynamic(Site site, InvokeDynamicInstruction call, List<Set<Node>> operands) {
         Lambda lambda = Lambda.maybeOf(call);
         if (lambda != null) {
-            return Set.of(makeLambda(site, lambda, call, operands));
+            return Set.of(makeLambda(site, lambda, operands));
         }
         String factory = Types.of(call.bootstrapMethod().owner());
         Set<Node> read = new LinkedHashSet<>();
@@ -270,17 +273,19 @@ final class Calls {
         return heap.values;
     }
 
-    private Node makeLambda(Site site, Lambda lambda, InvokeDynamicInstruction call, List<Set<Node>> captured) {
+    /** Follows all that a hash or a sorted collection may call on these. */
+    void compare(Site site, Set<Node> keys) {
+        var _ = invokeUnfollowed(site, COMPARE, List.of(keys));
+    }
+
+    private Node makeLambda(Site site, Lambda lambda, List<Set<Node>> captured) {
         Node node = heap.make(site.key, Kind.LAMBDA, lambda.face());
         node.place().lambda = lambda;
         node.place().isFixed = true;
         for (int i = 0; i < captured.size(); i++) {
             heap.link(node, "captured " + i, captured.get(i));
         }
-        MethodTypeDesc erased = (MethodTypeDesc) call.bootstrapArgs().getFirst();
-        run.classes
-                .unseenOverride(lambda, erased)
-                .ifPresent(method -> run.rules.refuse(site, Obstacle.OVERRIDES, method));
+        run.classes.unseenOverride(lambda).ifPresent(method -> run.rules.refuse(site, Obstacle.OVERRIDES, method));
         return node;
     }
 }

@@ -77,9 +77,7 @@ final class Constants {
     private boolean isConstant(Set<Node> nodes) {
         Set<Node> all = Heap.reach(nodes, _ -> true);
         if (all.stream().anyMatch(node -> Heap.isChangeable(node) && !shielded.contains(node))
-                || all.stream()
-                        .anyMatch(node -> node.kind() == Kind.MADE
-                                && proof.classes.unseenOverride(node.type()).isPresent())) {
+                || all.stream().anyMatch(this::hasUnseenOverride)) {
             return false;
         }
         for (Node node : all) {
@@ -90,6 +88,14 @@ final class Constants {
             }
         }
         return true;
+    }
+
+    private boolean hasUnseenOverride(Node node) {
+        Lambda lambda = node.place().lambda;
+        return lambda != null
+                ? proof.classes.unseenOverride(lambda).isPresent()
+                : node.kind() == Kind.MADE
+                        && proof.classes.unseenOverride(node.type()).isPresent();
     }
 
     private void addShielded(Collection<Set<Node>> values) {

@@ -6,9 +6,11 @@ import dev.weft.weave.plain.Rules.Findings;
 import java.lang.classfile.AttributedElement;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.constant.MethodTypeDesc;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -181,12 +183,23 @@ final class DataClasses {
         }
     }
 
+    /** Those of its saved fields, and of the type arguments that it gives one of the JDK's collections. */
     private List<String> fieldSignatures(String type) {
-        return program.hierarchy.wovenChain(type).stream()
-                .flatMap(level -> program.model(level.name()).fields().stream())
-                .filter(field -> (field.flags().flagsMask() & (ClassFile.ACC_STATIC | ClassFile.ACC_TRANSIENT)) == 0)
-                .map(field -> signatureOf(field, field.fieldType().stringValue()))
-                .toList();
+        List<String> signatures = new ArrayList<>();
+        for (var level : program.hierarchy.wovenChain(type)) {
+            ClassModel model = program.model(level.name());
+            model.fields().stream()
+                    .filter(field ->
+                            (field.flags().flagsMask() & (ClassFile.ACC_STATIC | ClassFile.ACC_TRANSIENT)) == 0)
+                    .forEach(field ->
+                            signatures.add(signatureOf(field, field.fieldType().stringValue())));
+            model.findAttribute(Attributes.signature())
+                    .ifPresent(generic -> signatures.add(generic.asClassSignature()
+                            .superclassSignature()
+                            .signatureString()
+                            .replaceFirst("^[^<]*", "")));
+        }
+        return signatures;
     }
 
     static String parametersOf(Method method) {
@@ -277,8 +290,14 @@ final class DataClasses {
                         .toList());
     }
 
-    Optional<String> unseenOverride(Lambda lambda, MethodTypeDesc erased) {
-        return unseenOverride(lambda.face()).or(() -> unseenOverride(lambda.face(), lambda.method(), erased));
+    /** The JDK calls only a lambda's body, so its interface may not implement any of the JDK's methods. */
+    Optional<String> unseenOverride(Lambda lambda) {
+        return unseenOverride(lambda.face(), lambda.method(), lambda.erased())
+                .or(() -> overrides(lambda.face()).stream()
+                        .filter(method -> !method.is(ClassFile.ACC_ABSTRACT))
+                        .filter(method -> !(method.is(ClassFile.ACC_BRIDGE) && method.name.equals(lambda.method())))
+                        .map(Method::toString)
+                        .findFirst());
     }
 
     private Optional<String> unseenOverride(String type, String name, MethodTypeDesc descriptor) {

@@ -9,7 +9,6 @@ import java.util.Set;
  * @param changed the operands that it may change, counted from the receiver if there is one
  */
 public record Effect(Gives gives, Set<Integer> changed, Set<Trait> traits) {
-    static final Effect LOGS = new Effect(Gives.VALUE, Set.of(), Set.of(Trait.PRINTS, Trait.TELLS));
     static final Effect OUTSIDE = new Effect(Gives.OUTSIDE, Set.of(), Set.of(Trait.TELLS));
 
     /** What the result may be. Its <em>elements</em> are what the operands hold, the plain arguments, and the functions' results. */
@@ -26,7 +25,9 @@ public record Effect(Gives gives, Set<Integer> changed, Set<Trait> traits) {
         VIEW,
         /** A view of a map, whose entries are views too. */
         ENTRIES,
-        /** The receiver. */
+        /** A stream of its function's results. */
+        MAPPED,
+        /** The receiver, or another operand that it changes. */
         RECEIVER,
         /** New containers with the elements, nested to any depth, or one that a function has supplied. */
         COLLECTED,
@@ -57,6 +58,8 @@ public record Effect(Gives gives, Set<Integer> changed, Set<Trait> traits) {
         DRAWS,
         /** It makes a view that cannot be changed. */
         SHIELDS,
+        /** It may put elements into new containers, which are elements too. */
+        NESTS,
         /** It may throw an element. */
         THROWS,
         /** Its elements include shared objects or enum constants that it has looked up. */
@@ -65,6 +68,11 @@ public record Effect(Gives gives, Set<Integer> changed, Set<Trait> traits) {
         ARRAYS,
         /** It runs its function with the monitor of its first operand. */
         LOCKS
+    }
+
+    /** For a method of a logging library. */
+    static Effect logging(Gives gives) {
+        return new Effect(gives, Set.of(), Set.of(Trait.PRINTS, Trait.TELLS));
     }
 
     public boolean has(Trait trait) {

@@ -22,6 +22,14 @@ final class JdkCall {
             java/util/Comparator java/util/function/Function java/util/function/ToIntFunction
             java/util/function/ToLongFunction java/util/function/ToDoubleFunction""");
 
+    /** The slots of a mapped stream for the stream before it, and for its function. */
+    private static final String UPSTREAM = "upstream";
+
+    private static final String MAPPER = "mapper";
+
+    /** The method that has made a mapped stream. */
+    record Mapping(Target target, Effect effect) {}
+
     private final Run run;
     private final Heap heap;
     private final Site site;
@@ -40,6 +48,9 @@ final class JdkCall {
     /** What its functions have given it to fill. */
     private final Set<Node> supplied = new LinkedHashSet<>();
 
+    /** What the functions among its own operands have given. */
+    private final Set<Node> mapped = new LinkedHashSet<>();
+
     JdkCall(Run run, Site site, Target target, Effect effect, List<Set<Node>> given) {
         this.run = run;
         this.heap = run.heap;
@@ -53,6 +64,12 @@ final class JdkCall {
     }
 
     Set<Node> result() {
+        Set<Node> given = run();
+        return target.type().returnType().isPrimitive() ? heap.values : heap.narrow(make(given), target.resultType());
+    }
+
+    /** Gives the functions among the operands. */
+    private Set<Node> run() {
         Set<Node> given = sortOperands();
         boolean held = site.holds;
         if (effect.has(Trait.LOCKS) && operands.getFirst().equals(Set.of(heap.self))) {
@@ -73,7 +90,7 @@ final class JdkCall {
         if (target.isConstructor()) {
             construct(given);
         }
-        return target.type().returnType().isPrimitive() ? heap.values : heap.narrow(make(given), target.resultType());
+        return given;
     }
 
     private int size() {
@@ -90,7 +107,7 @@ final class JdkCall {
         if (effect.has(Trait.NAMES)) {
             pool.add(heap.constant);
         }
-        if (effect.gives() == Gives.COLLECTED) {
+        if (effect.gives() == Gives.COLLECTED || effect.has(Trait.NESTS)) {
             pool.add(made(Names.OBJECT));
         }
         List<String> types = target.operandTypes();
@@ -123,6 +140,7 @@ final class JdkCall {
 
     /** One round of adding to the pool, and of calling all that the method may call. */
     private void gather() {
+        sources.addAll(supplied);
         for (Node source : List.copyOf(sources)) {
             sources.addAll(source.place().slot(Heap.BACKING));
             pool.addAll(elementsOf(source));
@@ -138,9 +156,49 @@ final class JdkCall {
             run.spend();
             functions.addAll(node.place().slot(Heap.FUNCTIONS));
             callImplicitly(node, reached);
+            if (node.place().mapping != null) {
+                mapAgain(node, node.place().mapping);
+            }
+            if (effect.has(Trait.TELLS)) {
+                callForText(node);
+            }
         }
         List.copyOf(sources).forEach(this::iterate);
         List.copyOf(functions).forEach(this::callFunction);
+    }
+
+    /** A mapped stream shows only its function's results. But that function, and all before it, run when the stream is used. */
+    private void mapAgain(Node stream, Mapping mapping) {
+        var _ = run.once(site, List.of(site.key, stream, site.holds, site.hasHeld), () -> {
+            List<Set<Node>> kept =
+                    List.of(stream.place().slot(UPSTREAM), stream.place().slot(MAPPER));
+            JdkCall again = new JdkCall(run, site, mapping.target(), mapping.effect(), kept);
+            again.fillMapped(stream, again.run());
+            return new Run.Outcome(Set.of(), site.takesMonitor);
+        });
+    }
+
+    private void fillMapped(Node stream, Set<Node> given) {
+        // One of the JDK's own functions may give its argument.
+        boolean isOwn = given.stream().allMatch(function -> function.kind() == Kind.LAMBDA);
+        Set<Node> elements = new LinkedHashSet<>(heap.values);
+        for (Node result : isOwn ? mapped : pool) {
+            elements.addAll(isOwn && effect.has(Trait.FLATTENS) ? elementsOf(result) : Set.of(result));
+        }
+        heap.link(stream, Heap.ELEMENTS, elements);
+    }
+
+    /** A logging library has functions and messages of its own. */
+    private void callForText(Node node) {
+        if (node.kind() == Kind.LAMBDA) {
+            pool.addAll(call(node, Objects.requireNonNull(node.place().lambda), pool()));
+        }
+        for (String type : run.calls.classesOf(node, Names.OBJECT)) {
+            run.program.supertypes(type).stream()
+                    .filter(level ->
+                            Names.matches(level, "org/apache/logging/.*") && !type.startsWith("org/apache/logging/"))
+                    .forEach(level -> run.rules.refuse(site, Obstacle.OVERRIDES, Types.simple(level)));
+        }
     }
 
     /** Whether this method has the trait, or one that has made a stream or a collector of this call. */
@@ -264,7 +322,10 @@ final class JdkCall {
 
     private void callFunction(Node function) {
         if (function.kind() == Kind.LAMBDA) {
-            callFunction(function, Objects.requireNonNull(function.place().lambda));
+            Set<Node> result = callFunction(function, Objects.requireNonNull(function.place().lambda));
+            if (operands.getLast().contains(function)) {
+                mapped.addAll(result);
+            }
             return;
         }
         if (!run.program.isOwn(function.type())) {
@@ -276,7 +337,7 @@ final class JdkCall {
         boolean isOrder = function.type().equals("java/util/Comparator");
         for (Lambda lambda : run.calls.lambdasOf(site, any, any.type())) {
             if (!isOrder || isOrder(lambda.face())) {
-                callFunction(any, lambda);
+                var _ = callFunction(any, lambda);
             }
         }
         for (String type : run.calls.classesOf(any, Names.OBJECT)) {
@@ -286,14 +347,10 @@ final class JdkCall {
         }
     }
 
-    private void callFunction(Node holder, Lambda lambda) {
-        if (JdkMethods.isCalledAsFunction(lambda.method())) {
-            gave(call(holder, lambda, pool()), lambda.type().parameterCount());
-        } else if (holder.kind() == Kind.LAMBDA) {
-            // Its interface has given the JDK's method a body.
-            functionsOf(lambda.face())
-                    .forEach(method -> gave(call(holder, method, pool()), method.type.parameterCount()));
-        }
+    private Set<Node> callFunction(Node holder, Lambda lambda) {
+        Set<Node> result = JdkMethods.isCalledAsFunction(lambda.method()) ? call(holder, lambda, pool()) : Set.of();
+        gave(result, lambda.type().parameterCount());
+        return result;
     }
 
     private void gave(Set<Node> result, int parameters) {
@@ -348,13 +405,15 @@ final class JdkCall {
                 && target.owner().endsWith("Map")) {
             changed.addAll(operands.getFirst());
         }
-        sources.stream()
-                .filter(source -> source.place().traits.contains(Trait.DRAWS))
-                .forEach(changed::add);
+        if (!effect.has(Trait.INERT)) {
+            reached().stream().filter(this::isChangedInPassing).forEach(node -> {
+                Node.union(Set.of(node), Heap.behind(node)).forEach(each -> run.rules.change(site, each, what()));
+            });
+        }
         List.copyOf(changed).forEach(view -> changed.addAll(Heap.behind(view)));
         for (Node node : changed) {
             if (node.kind() != Kind.SELF) {
-                run.rules.change(site, node, "the state, by " + target + ",");
+                run.rules.change(site, node, what());
             }
             if (effect.has(Trait.STORES) || effect.has(Trait.FILLS)) {
                 run.rules.store(site, node, Heap.ELEMENTS, JdkMethods.isLeaf(node.type()) ? Set.of() : pool());
@@ -366,6 +425,22 @@ final class JdkCall {
                                 .noneMatch(held -> held.kind() == Kind.SELF || Heap.isChangeable(held)))) {
             run.rules.refuse(site, Obstacle.UNKNOWN, target + " with a map that may not be empty");
         }
+    }
+
+    private String what() {
+        return "the state, by " + target + ",";
+    }
+
+    /** A stream may draw from a generator or feed statistics, and a comparison of maps looks keys up in one of them. */
+    private boolean isChangedInPassing(Node node) {
+        boolean mayCompare = !effect.has(Trait.PRINTS)
+                && (target.type().parameterCount() > 0 || JdkMethods.isStream(target.owner()));
+        return node.place().traits.contains(Trait.DRAWS)
+                || (functions.contains(node) && node.kind() != Kind.LAMBDA && JdkMethods.mayBeStatistics(node.type()))
+                || (mayCompare
+                        && run.classes.hasAccessOrder()
+                        && node.kind() != Kind.SELF
+                        && !heap.narrow(Set.of(node), "java/util/LinkedHashMap").isEmpty());
     }
 
     private void construct(Set<Node> given) {
@@ -395,9 +470,27 @@ final class JdkCall {
             case VALUE -> heap.values;
             case OUTSIDE -> Set.of(heap.outside);
             case ELEMENT -> pool();
-            case RECEIVER -> operands.getFirst();
+            case RECEIVER -> {
+                Set<Node> any = new LinkedHashSet<>(operands.getFirst());
+                effect.changed().forEach(operand -> any.addAll(operands.get(operand)));
+                yield any;
+            }
+            case MAPPED -> {
+                Node stream = made(type);
+                stream.place().traits = Set.of();
+                stream.place().mapping = new Mapping(target, effect);
+                heap.link(stream, UPSTREAM, operands.getFirst());
+                heap.link(stream, MAPPER, given);
+                fillMapped(stream, given);
+                yield Set.of(stream);
+            }
             case NEW, FIXED -> makeNew(given);
-            case VIEW -> Set.of(view(made(type), sources, given));
+            case VIEW -> {
+                if (effect.has(Trait.NESTS)) {
+                    heap.link(made(Names.OBJECT), Heap.ELEMENTS, pool());
+                }
+                yield Set.of(view(made(type), sources, given));
+            }
             case ENTRIES -> {
                 Node entries = view(made(type), sources, given);
                 heap.link(entries, Heap.ELEMENTS, Set.of(entryOf(sources)));

@@ -27,7 +27,7 @@ public final class JdkMethods {
             java/util/function/DoubleConsumer""");
 
     private static final Set<String> FUNCTIONS = Names.words("""
-            java/util/Comparator java/util/stream/Collector java/lang/Runnable java/util/concurrent/Callable
+            java/util/Comparator java/util/stream/Collector java/util/stream/Gatherer java/lang/Runnable java/util/concurrent/Callable
             dev/weft/Action""");
 
     /** The JDK may call these on any object that it holds. */
@@ -55,11 +55,15 @@ public final class JdkMethods {
             return null;
         }
         boolean isUnnamed = listed(owner, name, type.parameterCount()) == null
-                && JdkTable.of(owner).isValue();
+                && isValue(owner)
+                && !Names.matches(name, "equals|compareTo|wait|notify.*");
         Set<Integer> changed = new HashSet<>(listed.changed());
         List<String> operands = new Target(isStatic, owner, name, type).operandTypes();
         for (int i = 0; i < operands.size(); i++) {
             String operand = operands.get(i);
+            if (listed.gives() != Gives.OUTSIDE && (isUnnamed ? !isHarmless(operand) : isPositioned(operand))) {
+                return null;
+            }
             boolean isReceiver = i == 0 && !isStatic;
             if (isReceiver
                     ? CONSUMED.contains(operand) && isFunction(operand)
@@ -73,6 +77,26 @@ public final class JdkMethods {
             return new Effect(Gives.NEW, Set.of(1), Set.of(Trait.STORES, Trait.FILLS));
         }
         return new Effect(listed.gives(), changed, listed.traits());
+    }
+
+    /** Whether a method of a value, which no line names, can do nothing unlisted with an operand of this type. */
+    private static boolean isHarmless(String type) {
+        return type.equals(Types.PRIMITIVE)
+                || isValue(type)
+                || isElement(type)
+                || Types.isArray(type)
+                || type.equals("java/lang/CharSequence")
+                || (CONSUMED.contains(type) && !isFunction(type));
+    }
+
+    /** Reading one of these moves it on. */
+    private static boolean isPositioned(String type) {
+        return Names.matches(type, "java/nio/\\w*Buffer|java/text/\\w*Position");
+    }
+
+    /** Whether a function of this type may be summary statistics, which change when they are called. */
+    static boolean mayBeStatistics(String type) {
+        return Names.matches(type, "java/util/(function/(Int|Long|Double)Consumer|\\w*SummaryStatistics)");
     }
 
     private static @Nullable Effect maybeListed(String owner, String name, MethodTypeDesc type) {
@@ -130,7 +154,7 @@ public final class JdkMethods {
         }
         if (isFunction(Names.of(Names.desc(owner)))) {
             return Modifier.isAbstract(method.getModifiers())
-                    && !owner.getSimpleName().equals("Collector");
+                    && !owner.getPackageName().equals("java.util.stream");
         }
         return (ITERATING.contains(name) || UNCALLED.contains(name))
                 && List.of("Object", "Iterable", "Iterator", "AutoCloseable", "Closeable")
@@ -139,7 +163,7 @@ public final class JdkMethods {
 
     /** Whether its objects cannot change, and lead to none of the application's. */
     public static boolean isValue(String type) {
-        return JdkTable.of(type).isValue()
+        return (JdkTable.of(type).isValue() && !isThrowable(type))
                 || (type.startsWith("java/") && isA(type, Enum.class) && !type.equals("java/lang/Enum"));
     }
 
@@ -147,12 +171,12 @@ public final class JdkMethods {
     static boolean isLeaf(String type) {
         return Types.isArray(type)
                 ? Types.component(type).equals(Types.PRIMITIVE)
-                : JdkTable.of(type).isLeaf();
+                : JdkTable.of(type).isLeaf() && !isThrowable(type);
     }
 
     /** Whether a new object of this class belongs to the process, as a file's stream does. */
     static boolean isOutside(String type) {
-        return Effect.OUTSIDE.equals(maybeListed(type, Names.CONSTRUCTOR, MethodTypeDesc.ofDescriptor("()V")));
+        return Effect.OUTSIDE.equals(maybeListed(type, JdkTable.ANY, MethodTypeDesc.ofDescriptor("()V")));
     }
 
     /** Whether the statics of this class are immutable. */

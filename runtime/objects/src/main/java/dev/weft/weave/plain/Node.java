@@ -59,6 +59,8 @@ record Node(Kind kind, String type, Place place) {
         @Nullable
         Lambda lambda;
 
+        JdkCall.@Nullable Mapping mapping;
+
         Set<Node> slot(String name) {
             return slots.getOrDefault(name, Set.of());
         }

@@ -151,6 +151,9 @@ public final class Proofs {
             List<Lambda> lambdas = named.isEmpty() ? fitting : named;
             return !lambdas.isEmpty()
                     && lambdas.stream().allMatch(this::capturesOnlyValues)
+                    && lambdas.stream()
+                            .allMatch(lambda ->
+                                    proof.classes.unseenOverride(lambda).isEmpty())
                     && (lambdas.stream().allMatch(proof.classes::has)
                             || holdsWith(next -> lambdas.forEach(next.classes::add)));
         }

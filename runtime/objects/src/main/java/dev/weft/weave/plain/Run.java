@@ -53,6 +53,9 @@ final class Run {
     /** Those that this pass has begun. A recursive call gets the last pass's outcome. */
     private final Set<Object> begun = new HashSet<>();
 
+    /** The exceptions that the JVM, the JDK and other shared objects throw. */
+    private final Node foreign;
+
     /** All that may be thrown anywhere in the call. */
     private Set<Node> thrown;
 
@@ -69,7 +72,8 @@ final class Run {
         rules = new Rules(heap, classes, findings);
         fields = new Fields(this);
         calls = new Calls(this);
-        thrown = Set.of(heap.make("thrown", Kind.COPY, "java/lang/Throwable"));
+        foreign = heap.make("thrown", Kind.COPY, "java/lang/Throwable");
+        thrown = Set.of(foreign);
     }
 
     /** False if it had to give up. */
@@ -83,6 +87,9 @@ final class Run {
                 begun.clear();
                 Site site = new Site(new Site.Key(entry, -1, NO_CALLER), line, holds, false);
                 var _ = call(site, NO_CALLER, entry, entryOperands());
+                if (entry.isConstructor()) {
+                    calls.compare(site, Set.of(heap.state)); // as the codec does to the keys of what it saves or loads
+                }
             } while (version != heap.version() + classes.version());
             return true;
         } catch (TooLarge _) {
@@ -148,7 +155,8 @@ final class Run {
         return once(site, key, () -> new Outcome(body.get(), site.takesMonitor));
     }
 
-    private Set<Node> once(Site site, Object key, Supplier<Outcome> code) {
+    /** Runs the code once in each pass for each key. Until it has ended, the last pass's outcome stands for it. */
+    Set<Node> once(Site site, Object key, Supplier<Outcome> code) {
         Outcome outcome = outcomes.getOrDefault(key, Outcome.NONE);
         if (begun.add(key)) {
             spend();
@@ -226,6 +234,7 @@ final class Run {
         Set<Node> all = Node.union(thrown, exceptions);
         if (all != thrown) {
             thrown = all;
+            heap.link(foreign, Heap.ELEMENTS, exceptions); // one of the JDK's or Weft's may have it as its cause
             heap.noteChange();
         }
     }

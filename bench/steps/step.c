@@ -1,10 +1,12 @@
 /* Has one carrier step through whole batches, which needs no hardware counters. The cluster must run with preload.c.
- * Usage: step PID TID STEPS OUT OTHER_PID...
+ * Usage: step PID STEPS OUT OTHER_PID...
  * It takes batches until it has that many steps. The cluster's other processes are stopped meanwhile.
  * Each step is written as the instruction's address and the stack pointer. Two zeros end a batch. */
 #define _GNU_SOURCE
+#include <glob.h>
 #include <signal.h>
 #include <stdio.h>
+#include <string.h>
 #include <sys/resource.h>
 #include <time.h>
 #include <unistd.h>
@@ -27,6 +29,29 @@ static void signalAll(char **pids, int signal) {
   for (; *pids; pids++) kill(atoi(*pids), signal);
 }
 
+/* The carriers take turns to run the loop. This gives the one that has got a core most often since it was last asked, or 0. */
+static int busiestCarrier(const char *pid) {
+  static long turnsBefore[1 << 16];
+  char path[99], name[32];
+  glob_t tasks;
+  int busiest = 0;
+  long most = 0, turns;
+  sprintf(path, "/proc/%s/task/*", pid);
+  if (glob(path, 0, 0, &tasks)) fputs("the node has ended\n", stderr), exit(1);
+  for (char **task = tasks.gl_pathv; *task; task++) {
+    int id = atoi(strrchr(*task, '/') + 1);
+    FILE *comm = (sprintf(path, "%s/comm", *task), fopen(path, "r")), *stat = (sprintf(path, "%s/schedstat", *task), fopen(path, "r"));
+    if (comm && stat && fscanf(comm, "%31s", name) == 1 && strstr(name, "carrier") && fscanf(stat, "%*d %*d %ld", &turns) == 1) {
+      if (turns - turnsBefore[id & 0xffff] > most) most = turns - turnsBefore[id & 0xffff], busiest = id;
+      turnsBefore[id & 0xffff] = turns;
+    }
+    if (comm) fclose(comm);
+    if (stat) fclose(stat);
+  }
+  globfree(&tasks);
+  return busiest;
+}
+
 /* Returns early if the thread sleeps for long, since only a process that is stopped could wake it. */
 static void awaitBatch(volatile struct shared *shared) {
   for (long seen = -1, since = 0; shared->state == STEPPING; usleep(2000)) {
@@ -37,24 +62,25 @@ static void awaitBatch(volatile struct shared *shared) {
 
 int main(int argc, char **argv) {
   volatile struct shared *shared = mapShared();
-  FILE *out = fopen(argv[4], "w");
-  setpriority(PRIO_PROCESS, atoi(argv[2]), -10); /* Only root may, and it only saves time. */
-  for (long left = atol(argv[3]), tries = 0; left > 0 && tries < MOST_TRIES; tries++) {
+  FILE *out = fopen(argv[3], "w");
+  for (long left = atol(argv[2]), tries = 0; left > 0 && tries < MOST_TRIES; tries++) {
+    int carrier = busiestCarrier(argv[1]);
     shared->count = 0;
     shared->state = ASKED;
-    while (shared->state == ASKED) {
-      if (tgkill(atoi(argv[1]), atoi(argv[2]), SIGTRAP)) return perror("the carrier has gone"), 1;
+    do {
+      if (tgkill(atoi(argv[1]), carrier, SIGTRAP)) shared->state = IDLE;
       usleep(GAP_MICROS);
-    }
+    } while (shared->state == ASKED);
     if (shared->state == CAUGHT) {
+      setpriority(PRIO_PROCESS, carrier, -10); /* Only root may, and it only saves time. */
       shared->stoppedAt = now() - shared->lost;
-      signalAll(argv + 5, SIGSTOP);
+      signalAll(argv + 4, SIGSTOP);
       shared->state = STEPPING;
       awaitBatch(shared);
       shared->state = IDLE;
       shared->lost = now() - shared->stoppedAt;
       shared->stoppedAt = 0;
-      signalAll(argv + 5, SIGCONT);
+      signalAll(argv + 4, SIGCONT);
       fwrite((void *)shared->steps, sizeof shared->steps[0], shared->count, out);
       fwrite((long[2]){0}, sizeof(long), 2, out);
       left -= shared->count;

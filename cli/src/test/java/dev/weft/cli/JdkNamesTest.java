@@ -36,7 +36,7 @@ class JdkNamesTest {
             JdkMethods Levels LineHooks LogContext Places
             AppClasses AppLambdas Attention CallbackTypes CallSites Catalog Classes CompleterPatch ConstructorAnalysis Death DefaultArguments DefaultsStubs ExposedMethod FieldHandles Gateway GoneNames Guard
             GuardedThreads IdentitySites IndirectCalls Initialisers JdkSuperclass KnownClasses Loggers LookupSubstitutes LoopLock OwnJackson PossibleReads Program
-            ProtocolClasses RefusedClasses RunningVersion ScalaEnums SerialHooks ShapeGenerator SharedClasses SharedType SocketPatch Staging
+            ProtocolClasses RefusedClasses RunningVersion ScalaEnums SerialHooks FlatGenerator SharedClasses SharedType SocketPatch Staging
             SupertypesFirst Suspensions Task TimerOwner UninterruptibleWaits WarmUp""";
 
     /** A name may be written without its package. */

@@ -18,6 +18,7 @@ public enum JdkClass {
     INSTRUMENTATION("sun.instrument.InstrumentationImpl"),
 
     // Handles and updaters
+    LOOKUP("java.lang.invoke.MethodHandles$Lookup"),
     DIRECT_METHOD_HANDLE("java.lang.invoke.DirectMethodHandle"),
     FIELD_METHOD_HANDLE("java.lang.invoke.DirectMethodHandle$Accessor"),
     ARRAY_ACCESSOR("java.lang.invoke.MethodHandleImpl$ArrayAccessor"),

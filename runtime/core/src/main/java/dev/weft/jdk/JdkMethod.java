@@ -39,8 +39,13 @@ public enum JdkMethod {
     SWAP_BYTE(JdkClass.UNSAFE, "compareAndSetByte", "(Ljava/lang/Object;JBB)Z"),
     SWAP_REFERENCE(
             JdkClass.UNSAFE, "compareAndSetReference", "(Ljava/lang/Object;JLjava/lang/Object;Ljava/lang/Object;)Z"),
-    COPY(JdkClass.UNSAFE, "copyMemory", "(Ljava/lang/Object;JLjava/lang/Object;JJ)V"),
+    COPY(JdkClass.UNSAFE, "copyMemory0", "(Ljava/lang/Object;JLjava/lang/Object;JJ)V"),
     ALLOCATE(JdkClass.UNSAFE, "allocateInstance", "(Ljava/lang/Class;)Ljava/lang/Object;"),
+    NEW_ALLOCATOR(
+            JdkClass.LOOKUP,
+            "serializableConstructor",
+            "(Ljava/lang/Class;Ljava/lang/reflect/Constructor;)Ljava/lang/invoke/MethodHandle;"),
+    ALLOCATE_WITH(JdkClass.DIRECT_METHOD_HANDLE, "allocateInstance", "(Ljava/lang/Object;)Ljava/lang/Object;"),
     FIELD_OFFSET(JdkClass.UNSAFE, "objectFieldOffset", "(Ljava/lang/reflect/Field;)J"),
     ARRAY_SCALE(JdkClass.UNSAFE, "arrayIndexScale", "(Ljava/lang/Class;)I"),
     ARRAY_OFFSET(JdkClass.UNSAFE, "arrayBaseOffset", "(Ljava/lang/Class;)J");

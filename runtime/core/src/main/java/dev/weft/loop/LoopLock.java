@@ -1,5 +1,6 @@
 package dev.weft.loop;
 
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Queue;
@@ -24,6 +25,9 @@ final class LoopLock implements Loop.Held {
      */
     private static final long LOOK_NANOS = 2_000_000;
 
+    private static final AtomicIntegerFieldUpdater<LoopLock> WAITING =
+            AtomicIntegerFieldUpdater.newUpdater(LoopLock.class, "waiting");
+
     private static final VarHandle HOLDER;
 
     static {
@@ -42,6 +46,9 @@ final class LoopLock implements Loop.Held {
     }
 
     private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
+
+    /** How many they are. To ask the queue would double the cost of a release. */
+    private volatile int waiting;
 
     /** The ID of the thread that has the lock, or 0. */
     private volatile long holder;
@@ -70,12 +77,14 @@ final class LoopLock implements Loop.Held {
         }
         Waiter waiter = new Waiter();
         waiters.add(waiter);
+        WAITING.incrementAndGet(this);
         boolean interrupted = false;
         while (!spin(self)) {
             interrupted |= HiddenInterrupts.hide();
             LockSupport.parkNanos(this, LOOK_NANOS);
             waiter.woken = false;
         }
+        WAITING.decrementAndGet(this);
         waiters.remove(waiter);
         if (interrupted) {
             HiddenInterrupts.restore();
@@ -107,7 +116,7 @@ final class LoopLock implements Loop.Held {
             return;
         }
         HOLDER.setRelease(this, 0L);
-        Waiter first = waiters.peek();
+        Waiter first = waiting == 0 ? null : waiters.peek();
         if (first != null && !first.woken) {
             first.woken = true;
             LockSupport.unpark(first.thread);

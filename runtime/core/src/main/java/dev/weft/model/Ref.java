@@ -24,6 +24,9 @@ public final class Ref implements Writable {
     /** The key is known to have no tag. Any thread may set this, and one that misses it only looks again. */
     private boolean untagged;
 
+    /** The length of the class's name, or 0 until it is asked for. The same holds for it. */
+    private int typeLength;
+
     public Ref(byte[] bytes) {
         this.bytes = bytes;
         this.hash = hash(bytes, 0, bytes.length);
@@ -62,11 +65,17 @@ public final class Ref implements Writable {
     }
 
     public String type() {
-        return new String(bytes, 0, Bytes.indexOf(bytes, 0, 0), StandardCharsets.UTF_8);
+        return new String(bytes, 0, typeLength(), StandardCharsets.UTF_8);
+    }
+
+    /** In bytes. */
+    public int typeLength() {
+        int known = typeLength;
+        return known != 0 ? known : (typeLength = Bytes.indexOf(bytes, 0, 0));
     }
 
     public String key() {
-        int from = Bytes.indexOf(bytes, 0, 0) + 1;
+        int from = typeLength() + 1;
         return new String(bytes, from, bytes.length - from, StandardCharsets.UTF_8);
     }
 
@@ -108,8 +117,12 @@ public final class Ref implements Writable {
             hash = mix(hash ^ Bytes.i64(bytes, at));
         }
         long tail = 0;
-        for (; at < to; at++) {
-            tail = tail << 8 | (bytes[at] & 0xFF);
+        if (to >= Long.BYTES) {
+            tail = Long.reverseBytes(Bytes.i64(bytes, to - Long.BYTES)) & ~(-1L << (to - at) * Byte.SIZE);
+        } else {
+            for (; at < to; at++) {
+                tail = tail << 8 | (bytes[at] & 0xFF);
+            }
         }
         return mix(mix(hash ^ tail)) | 1L << 31;
     }
@@ -121,7 +134,7 @@ public final class Ref implements Writable {
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof Ref ref && hash == ref.hash && Arrays.equals(bytes, ref.bytes);
+        return this == other || (other instanceof Ref ref && hash == ref.hash && Arrays.equals(bytes, ref.bytes));
     }
 
     @Override

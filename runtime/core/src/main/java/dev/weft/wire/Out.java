@@ -57,7 +57,7 @@ public final class Out {
     }
 
     private Out longVarint(long value) {
-        byte[] to = withRoom(10);
+        byte[] to = withRoom((Long.SIZE + 6 - Long.numberOfLeadingZeros(value)) / 7);
         int at = size;
         long rest = value;
         for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
@@ -72,6 +72,13 @@ public final class Out {
         System.arraycopy(source, offset, withRoom(length), size, length);
         size += length;
         return this;
+    }
+
+    /** Adds that many bytes, which the caller must fill. Returns where in {@link #array} they start. */
+    public int skip(int length) {
+        withRoom(length);
+        size += length;
+        return size - length;
     }
 
     /** The length, then the bytes. */
@@ -103,6 +110,11 @@ public final class Out {
 
     public byte[] toBytes() {
         return Arrays.copyOf(bytes, size);
+    }
+
+    /** As {@link #toBytes}, for a buffer that is not used again. One that is just full is not copied. */
+    public byte[] finish() {
+        return size == bytes.length ? bytes : toBytes();
     }
 
     /** Makes room for that many more bytes. */

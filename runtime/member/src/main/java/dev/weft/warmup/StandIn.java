@@ -1,5 +1,6 @@
 package dev.weft.warmup;
 
+import dev.weft.model.Draft;
 import dev.weft.ThreadFailedError;
 import dev.weft.inspect.MethodName;
 import dev.weft.model.Ref;
@@ -185,6 +186,17 @@ final class StandIn implements Invoking, Lifecycle, Encoding, Undoing, Tails {
     @Override
     public Object load(Ref ref, byte[] state, Consumer<Object> bind) {
         return state.clone();
+    }
+
+    @Override
+    public Object maybeLoadAhead(Ref ref, byte[] state, Consumer<Object> bind) {
+        return state.clone();
+    }
+
+    @Override
+    public Draft maybeDraft(Object body, byte[] last) {
+        byte[] state = save(body);
+        return () -> state;
     }
 
     @Override

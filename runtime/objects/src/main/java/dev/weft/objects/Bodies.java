@@ -1,5 +1,6 @@
 package dev.weft.objects;
 
+import org.jspecify.annotations.Nullable;
 import dev.weft.OnLoad;
 import dev.weft.RefusedError;
 import dev.weft.model.Ref;
@@ -91,6 +92,16 @@ final class Bodies implements Lifecycle {
     }
 
     @Override
+    public @Nullable Object maybeLoadAhead(Ref ref, byte[] state, Consumer<Object> bind) {
+        SharedType type = catalog.typeOf(ref);
+        if (type.callbacks.hasOnLoad() || space.knownClasses.isInDoubt() || catalog.mayMeetOuterLoad(type)) {
+            return null;
+        }
+        Object body = blank(new Identity(type, ref), bind);
+        return values.loadIfPlain(body, state) ? body : null;
+    }
+
+    @Override
     public Object loadAsKey(Ref ref, byte[] state, Consumer<Object> bind) {
         return read(ref, state, bind, false);
     }
@@ -98,14 +109,19 @@ final class Bodies implements Lifecycle {
     private Object read(Ref ref, byte[] state, Consumer<Object> bind, boolean mayLoadKeys) {
         Identity identity = new Identity(catalog.typeOf(ref), ref);
         space.knownClasses.requireOneName(identity.type.type, objectCounts);
-        identity.beginPlain();
-        Object body = identity.type.blank(identity);
-        identity.bind(body);
-        bind.accept(body);
+        Object body = blank(identity, bind);
         if (catalog.mayMeetOuterLoad(identity.type) || !values.loadIfPlain(body, state)) {
             fill(identity, body, state, mayLoadKeys);
         }
         identity.noteFirstValues();
+        return body;
+    }
+
+    private static Object blank(Identity identity, Consumer<Object> bind) {
+        identity.beginPlain();
+        Object body = identity.type.blank(identity);
+        identity.bind(body);
+        bind.accept(body);
         return body;
     }
 

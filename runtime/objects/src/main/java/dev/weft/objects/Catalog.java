@@ -1,5 +1,10 @@
 package dev.weft.objects;
 
+import dev.weft.values.reflect.RawMemory;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
 import dev.weft.model.Ref;
@@ -32,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 final class Catalog implements Values.References {
     private static final ScopedValue<Identity> FILLING = ScopedValue.newInstance();
 
+    private static final int RECENT_BITS = 10;
+    private static final VarHandle RECENT = MethodHandles.arrayElementVarHandle(SharedType[].class);
+
     static {
         Loggers.askFactoryBy(call -> {
             Threads threads = CurrentThreads.maybe();
@@ -43,8 +51,11 @@ final class Catalog implements Values.References {
     private final ClassLoader loader;
     private final Function<ThreadId, LogicalThread<?>> threadHandles;
 
-    /** The classes met so far, by the hash of their refs' prefix. Replaced, never changed. */
-    private volatile Long2ObjectOpenHashMap<SharedType> types = new Long2ObjectOpenHashMap<>();
+    /** The classes met so far, by their stored names. */
+    private final Map<String, SharedType> types = new ConcurrentHashMap<>();
+
+    /** Those that were met last, by samples of their names. Threads race to fill it. */
+    private final @Nullable SharedType[] recent = new SharedType[1 << RECENT_BITS];
 
     volatile BooleanSupplier isOnlyVersion = () -> true;
 
@@ -55,15 +66,24 @@ final class Catalog implements Values.References {
 
     SharedType typeOf(Ref ref) {
         byte[] bytes = ref.bytes();
-        long hash = Ref.hash(bytes, 0, Bytes.indexOf(bytes, 0, 0));
-        SharedType type = types.get(hash);
-        if (type == null || !ref.startsWith(type.prefix)) {
-            type = find(ref.type());
-            // A race may lose an entry, which is then found again.
-            Long2ObjectOpenHashMap<SharedType> more = types.clone();
-            more.put(hash, type);
-            types = more;
+        int length = ref.typeLength();
+        long sample = length < Long.BYTES
+                ? Ref.hash(bytes, 0, length)
+                : Bytes.i64(bytes, length - Long.BYTES) + 31 * Bytes.i64(bytes, (length - Long.BYTES) / 2);
+        int place = (int) ((sample + length) * 0x9E3779B97F4A7C15L >>> (Long.SIZE - RECENT_BITS));
+        SharedType type = (SharedType) RECENT.getAcquire(recent, place);
+        return type != null && type.prefix.length == length + 1 && RawMemory.matches(bytes, 0, type.prefix)
+                ? type
+                : remember(ref.type(), place);
+    }
+
+    private SharedType remember(String name, int place) {
+        SharedType type = types.get(name);
+        if (type == null) {
+            type = find(name); // under no lock, since it may run the application's code
+            types.put(name, type);
         }
+        RECENT.setRelease(recent, place, type);
         return type;
     }
 

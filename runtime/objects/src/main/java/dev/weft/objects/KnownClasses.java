@@ -197,6 +197,11 @@ public final class KnownClasses {
         accept(storedName);
     }
 
+    /** False if {@link #requireOneName} has nothing to do. */
+    boolean isInDoubt() {
+        return !told.isEmpty() || !gone.isEmpty();
+    }
+
     /** Called before an object is loaded too. A class that is given another's name must not lose sight of its own objects. */
     void requireOneName(Class<?> type, ToIntFunction<String> objectsOf) {
         learn();

@@ -1,5 +1,6 @@
 package dev.weft.objects;
 
+import dev.weft.model.Draft;
 import dev.weft.inspect.Metric;
 import dev.weft.model.StateDiff;
 import dev.weft.objects.barrier.Parts;
@@ -36,6 +37,12 @@ final class StateEncoder implements Encoding {
         byte[] state = values.save(body);
         Parts.encodedWhole(identity, walk);
         return state;
+    }
+
+    /** A body whose parts are claimed must claim the new ones, and no other thread may move them meanwhile. */
+    @Override
+    public @Nullable Draft maybeDraft(Object body, byte[] last) {
+        return Identity.require(body).owner() == null ? values.maybeDraft(body, last) : null;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.weft.thread;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import dev.weft.model.Draft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.link.Links;
@@ -106,6 +108,12 @@ final class LoneNode implements AutoCloseable {
     volatile Viewer viewer = (_, state) -> state;
     volatile List<Ref> listed = List.of(COUNTER);
     volatile Runnable whileLoading = () -> {};
+
+    /** Null if every load needs a maker. */
+    volatile @Nullable Runnable afterLoadingAhead;
+
+    volatile Runnable afterDrafting = () -> {};
+    final AtomicInteger saves = new AtomicInteger();
     volatile boolean restoreFails;
     volatile boolean isSynchronized;
     volatile boolean leased = true;
@@ -345,7 +353,24 @@ final class LoneNode implements AutoCloseable {
                 yield put(new Counter(), arguments[1]);
             }
             case "invoke" -> invoke((Frame) arguments[0]);
-            case "save" -> new byte[] {((Counter) arguments[0]).value};
+            case "maybeLoadAhead" -> {
+                Runnable after = afterLoadingAhead;
+                if (after == null) {
+                    yield null;
+                }
+                Counter loaded = put(new Counter(), arguments[1]);
+                after.run();
+                yield loaded;
+            }
+            case "save" -> {
+                saves.incrementAndGet();
+                yield new byte[] {((Counter) arguments[0]).value};
+            }
+            case "maybeDraft" -> {
+                byte[] state = {((Counter) arguments[0]).value};
+                afterDrafting.run();
+                yield (Draft) () -> state;
+            }
             case "tentatively" -> ((Supplier<?>) arguments[2]).get();
             case "compare" -> compare((Counter) arguments[0], (byte[]) arguments[1]);
             case "edit", "runnerOf" -> null;

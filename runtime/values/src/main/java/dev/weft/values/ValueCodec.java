@@ -1,5 +1,6 @@
 package dev.weft.values;
 
+import dev.weft.model.Draft;
 import dev.weft.RefusedError;
 import dev.weft.model.Replaced;
 import dev.weft.model.StateDiff;
@@ -89,6 +90,11 @@ public final class ValueCodec implements Values {
         } catch (RefusedError e) {
             return refused.unchangedState(body, e);
         }
+    }
+
+    @Override
+    public @Nullable Draft maybeDraft(Object body, byte[] last) {
+        return saver.maybeDraft(body, last);
     }
 
     @Override

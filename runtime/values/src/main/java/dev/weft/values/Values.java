@@ -1,5 +1,6 @@
 package dev.weft.values;
 
+import dev.weft.model.Draft;
 import dev.weft.model.Replaced;
 import dev.weft.model.StateDiff;
 import dev.weft.values.graph.ObjectTables;
@@ -48,6 +49,13 @@ public interface Values {
 
     /** The body's state. */
     byte[] save(Object body);
+
+    /**
+     * As {@link #save}, while other threads may be changing the body. Null if that would run the application's code, would be refused,
+     * or is better done from the last state, which is given.
+     */
+    @Nullable
+    Draft maybeDraft(Object body, byte[] last);
 
     /** Has the body's saves list the fields that its constructor has yet to set, or with false, no longer; see {@code UnmadeFields}. */
     void setHalfMade(Object body, boolean isHalfMade);

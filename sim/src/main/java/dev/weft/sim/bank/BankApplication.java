@@ -1,5 +1,6 @@
 package dev.weft.sim.bank;
 
+import dev.weft.model.Draft;
 import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.model.Replaced;
@@ -77,6 +78,20 @@ final class BankApplication implements Invoking, Lifecycle, Encoding, Undoing {
     @Override
     public Tails tails() {
         return rest.invoking().tails();
+    }
+
+    @Override
+    public @Nullable Object maybeLoadAhead(Ref ref, byte[] state, Consumer<Object> bind) {
+        return isAccount(ref) ? Account.read(state) : rest.lifecycle().maybeLoadAhead(ref, state, bind);
+    }
+
+    @Override
+    public @Nullable Draft maybeDraft(Object body, byte[] last) {
+        if (!(body instanceof Account account)) {
+            return rest.encoding().maybeDraft(body, last);
+        }
+        byte[] state = account.toBytes();
+        return () -> state;
     }
 
     @Override

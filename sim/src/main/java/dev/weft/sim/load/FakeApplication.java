@@ -1,5 +1,7 @@
 package dev.weft.sim.load;
 
+import dev.weft.wire.Bytes;
+import dev.weft.model.Draft;
 import dev.weft.ThreadFailedError;
 import dev.weft.model.Ref;
 import dev.weft.model.Replaced;
@@ -63,6 +65,22 @@ final class FakeApplication implements Invoking, Lifecycle, Encoding, Undoing {
     @Override
     public boolean isPlainBody(Object body) {
         return ((Body) body).endsExposure;
+    }
+
+    @Override
+    public @Nullable Object maybeLoadAhead(Ref ref, byte[] state, Consumer<Object> bind) {
+        return takesShortWay(state) ? Body.read(state) : null;
+    }
+
+    /** Real states take either way, so both must be tried. */
+    private static boolean takesShortWay(byte[] state) {
+        return Bytes.checksum(state) % 4 != 0;
+    }
+
+    @Override
+    public @Nullable Draft maybeDraft(Object body, byte[] last) {
+        byte[] state = save(body);
+        return takesShortWay(state) ? () -> state : null;
     }
 
     @Override

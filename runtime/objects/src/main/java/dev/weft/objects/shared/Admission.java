@@ -69,6 +69,7 @@ public final class Admission {
         ResidentObject loading = segment.loadingHere();
         if (loading != null) {
             check(Identity.of(loading.body()), kind);
+            check(Identity.of(segment.bodyAhead()), kind);
         }
         Frame frame = segment.frame();
         if (frame != null) {

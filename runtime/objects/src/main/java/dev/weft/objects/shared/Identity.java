@@ -29,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  * acts as a handle.
  */
 public final class Identity {
-    /** Caching a frame in an old object costs the collector more than a short call's few look-ups do. */
-    private static final int LOOKUPS_BEFORE_CACHING = 4;
-
     /** One for all bodies, since it is held only for a moment, and most have no locks. */
     private static final SpinLock HOLDS = new SpinLock();
 
@@ -86,7 +83,6 @@ public final class Identity {
     /** Some frame in this body. Threads race to set it, and each trusts it only if it is running there itself. */
     private @Nullable Frame cached;
 
-    private int lookups;
 
     /** The thread that is loading this body, if it may run its methods meanwhile. It does so as on a plain object. */
     private @Nullable Thread loader;
@@ -339,15 +335,12 @@ public final class Identity {
         if (frame == null || !frame.ref().equals(ref) || frame.body() != body) {
             return null;
         }
-        if (++lookups > LOOKUPS_BEFORE_CACHING) {
-            cached = frame;
-        }
+        cached = frame;
         return frame;
     }
 
     /** A frame in this body has ended. */
     public void left() {
-        lookups = 0;
         cached = null;
     }
 

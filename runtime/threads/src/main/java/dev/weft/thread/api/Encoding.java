@@ -1,5 +1,6 @@
 package dev.weft.thread.api;
 
+import dev.weft.model.Draft;
 import dev.weft.model.StateDiff;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -9,6 +10,11 @@ import org.jspecify.annotations.Nullable;
 public interface Encoding {
     /** The body's state. Unchanged state gives equal bytes. Throws an error that names a field that cannot be saved. */
     byte[] save(Object body);
+
+    /** As {@link #save}, while other threads may be changing the body. It throws no refusal. Null if only a save will do. */
+    default @Nullable Draft maybeDraft(Object body, byte[] last) {
+        return null;
+    }
 
     /** The state that {@link #save} last gave has been released or committed. It may run under the lock. */
     default void savedForGood(Object body) {}

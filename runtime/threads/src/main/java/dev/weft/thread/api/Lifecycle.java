@@ -1,5 +1,6 @@
 package dev.weft.thread.api;
 
+import org.jspecify.annotations.Nullable;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Retention;
@@ -24,7 +25,15 @@ public interface Lifecycle {
      */
     Object load(Ref ref, byte[] state, Consumer<Object> bind);
 
-    /** The same, for a load that another load has caused. It leaves calls on its own sorted keys to its first ordinary call. */
+    /**
+     * As {@link #load}, for a thread that is not the maker, so that the body may be thrown away. Null unless that is all there is to
+     * making it: no code of the object's runs, and it has no hook. {@code bind} is given the body before it is filled.
+     */
+    default @Nullable Object maybeLoadAhead(Ref ref, byte[] state, Consumer<Object> bind) {
+        return null;
+    }
+
+    /** The same as {@link #load}, for a load that another load has caused. It leaves calls on its own sorted keys to its first ordinary call. */
     default Object loadAsKey(Ref ref, byte[] state, Consumer<Object> bind) {
         return load(ref, state, bind);
     }

@@ -59,8 +59,12 @@ public final class MonitorNames {
 
     private static long lastWord(byte[] bytes) {
         long word = (long) bytes.length << 56;
-        for (int at = bytes.length & -Long.BYTES; at < bytes.length; at++) {
-            word |= (bytes[at] & 0xFFL) << (at % Long.BYTES * Byte.SIZE);
+        int left = bytes.length % Long.BYTES;
+        if (bytes.length >= Long.BYTES) {
+            return word | Bytes.i64(bytes, bytes.length - Long.BYTES) >>> Byte.SIZE >>> (Long.BYTES - 1 - left) * Byte.SIZE;
+        }
+        for (int at = 0; at < left; at++) {
+            word |= (bytes[at] & 0xFFL) << (at * Byte.SIZE);
         }
         return word;
     }

@@ -32,6 +32,9 @@ public final class BodyMaker {
         }
     }
 
+    /** Each of many threads that meet a cold object may load it ahead, and all but one in vain. */
+    private static final int MOST_BYTES_AHEAD = 16 << 10;
+
     /** Loads that are nested this deep go no further, whatever that costs. */
     private static final int DEEP_CALLS = 100;
 
@@ -47,6 +50,33 @@ public final class BodyMaker {
         this.saves = saves;
         this.frames = frames;
         this.migration = migration;
+    }
+
+    /**
+     * Loads a small state before the thread enters, and without becoming the maker. That spares nearly every call on a cold object a
+     * step. The body counts only if the object then still has that state and no other body. Null if it takes a maker.
+     *
+     * @throws Thrown if a class of the state cannot be initialised
+     */
+    @Nullable
+    Object maybeLoadAhead(ThreadSegment segment, ResidentObject resident, byte[] state) {
+        if (state.length > MOST_BYTES_AHEAD
+                || segment.isInsideLoad()
+                || segment.transaction() != null
+                || migration.mayRefuseToOpen()) {
+            return null;
+        }
+        ResidentObject outer = segment.loadingHere();
+        segment.setLoading(resident, true); // a static initialiser may run
+        try {
+            return app.lifecycle().maybeLoadAhead(resident.ref, state, segment::setBodyAhead);
+        } catch (Throwable e) {
+            OutOfMemory.inRuntime(e);
+            throw new Thrown(e);
+        } finally {
+            segment.setBodyAhead(null);
+            segment.setLoading(outer, false);
+        }
     }
 
     void make(ThreadSegment segment, ResidentObject resident) {

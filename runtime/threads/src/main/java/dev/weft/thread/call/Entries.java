@@ -69,6 +69,11 @@ public final class Entries {
         /** The maker whose unfinished body the thread has been let into. */
         private @Nullable ThreadSegment letInBy;
 
+        /** A body that the thread has {@linkplain BodyMaker#maybeLoadAhead loaded ahead}, and the state that it has. */
+        private @Nullable Object loaded;
+
+        private byte @Nullable [] loadedState;
+
         private Entry(
                 ThreadSegment segment, ResidentObject resident, boolean locks, boolean makesFrame, boolean mustExist) {
             this.segment = segment;
@@ -146,7 +151,7 @@ public final class Entries {
             return resident.body() != null && resident.making() != ResidentBody.Making.DELETING;
         }
 
-        /** Always false: the thread has work to do, or waits. */
+        /** True only if it had the body ready. Otherwise the thread has work to do, or waits. */
         private boolean beginMaking() {
             if (resident.holder() != null && resident.holder() != segment && !mayMakeBesideHolder()) {
                 return !asksClass && resident.sleep(segment);
@@ -157,8 +162,14 @@ public final class Entries {
             bodyWaits.end(segment);
             resident.beginMaking(
                     segment, resident.exists() ? ResidentBody.Making.LOADING : ResidentBody.Making.CONSTRUCTING);
-            makesBody = true;
-            return false;
+            if (loaded != null && loadedState == resident.state() && resident.exists() && resident.kept() == null) {
+                resident.setBody(loaded);
+                resident.endMaking();
+            } else {
+                makesBody = true;
+            }
+            loaded = null;
+            return !makesBody;
         }
 
         /** The holder may be waiting for its tasks. */
@@ -241,7 +252,26 @@ public final class Entries {
         return frame;
     }
 
+    /** It looks at the object without the lock, so its step decides whether the body is needed. */
+    private void loadAhead(Entry entry) {
+        ResidentObject resident = entry.resident;
+        byte[] state = resident.state();
+        if (state == null || resident.maker() != null || resident.holder() != null) {
+            return;
+        }
+        try {
+            entry.loaded = bodies.maybeLoadAhead(entry.segment, resident, state);
+            entry.loadedState = state;
+        } catch (BodyMaker.Thrown e) {
+            var _ = exists(entry.segment, resident); // the error tells of the state
+            throw e;
+        }
+    }
+
     private void pass(Entry entry) {
+        if (entry.resident.body() == null) {
+            loadAhead(entry);
+        }
         while (entry.stage != Stage.INSIDE) {
             try {
                 entry.segment.await(entry);

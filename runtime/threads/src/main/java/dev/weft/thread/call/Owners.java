@@ -89,8 +89,11 @@ public final class Owners {
         if (awaitsRestore(route)) {
             return 0;
         }
+        long name = 0;
         if (!route.op.isForShard()) {
-            long holder = route.segment.holdingMember(ref);
+            CallChain chain = route.segment.callChain();
+            name = chain.size() == 0 ? 0 : route.segment.monitorName(ref);
+            long holder = name == 0 ? 0 : chain.holder(name);
             if (holder != 0 && holder != local.self) {
                 return holder;
             }
@@ -102,20 +105,24 @@ public final class Owners {
             }
         }
         if (local.serves(shard)) {
-            return route.op.isForShard() ? local.self : open(route);
+            return route.op.isForShard() ? local.self : open(route, name);
         }
         long next = route.hint != 0 ? route.hint : map.primary(shard);
         route.hint = 0;
         return unlessUseless(next);
     }
 
-    private long open(Route route) {
+    /** @param name that of the object's monitor, or 0 if it has not been worked out */
+    private long open(Route route, long name) {
         long borrower = loans.borrower(route.ref);
         if (borrower != 0) {
             return unlessUseless(borrower);
         }
         boolean closed = local.view().hasUnclaimedLoans(route.shard) || isLockedByStuck.test(route.ref);
         ResidentObject opened = closed ? null : residents.open(route.ref, route.shard);
+        if (opened != null) {
+            opened.knowMonitorName(name);
+        }
         return opened == null || opened.isInDoubt() ? 0 : use(route, opened);
     }
 

@@ -87,6 +87,11 @@ public final class Migration {
         }
     }
 
+    /** False if {@link #requireOpenable} lets every state pass. */
+    public boolean mayRefuseToOpen() {
+        return !refusing.isEmpty();
+    }
+
     /** Throws RefusedError if this node's application may not read that state of the object. Needs no lock. */
     public void requireOpenable(ResidentObject resident, byte[] state) {
         requireOpenable(resident.shard, resident.ref, state);

@@ -85,7 +85,9 @@ public final class Saves {
             return;
         }
         if ((resident.touchedBy(segment) != 0 || resident.tasks() != null) && resident.maySave(segment)) {
-            save(segment, resident, release);
+            if (!LoneRelease.tryToSave(this, local, app, segment, resident)) {
+                save(segment, resident, release);
+            }
             for (Frame frame = segment.frame(); frame != null; frame = frame.outer) {
                 if (frame.resident == resident && !frame.isInDeletedBody()) {
                     frame.markSaved();
@@ -415,6 +417,11 @@ public final class Saves {
     /** Writes the state, and with it the intent if there is one. */
     void write(ThreadSegment segment, ResidentObject resident, byte @Nullable [] state, @Nullable Intent intent) {
         segment.await(new Write(segment, resident, state, intent));
+    }
+
+    /** The step that writes the state. */
+    BooleanSupplier writing(ThreadSegment segment, ResidentObject resident, byte[] state) {
+        return new Write(segment, resident, state, null);
     }
 
     /** Under the lock, for a holder that need not be running. Writes the state unless that would take a wait or a large copy. */

@@ -99,6 +99,11 @@ public final class Frame extends FrameStack {
         return failure == null ? FrameFailure.NONE : failure;
     }
 
+    /** Whether its marks are all that a save needs to know of it. */
+    public boolean hasOnlyMarks() {
+        return saves().owed() == 0 && updates().innermost() == null;
+    }
+
     // The thread and the body
 
     public Ref ref() {

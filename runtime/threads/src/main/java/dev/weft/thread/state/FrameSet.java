@@ -1,5 +1,7 @@
 package dev.weft.thread.state;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * may be running, so that a save need not look at the others. Guarded by the loop lock.
  */
 public final class FrameSet {
+    private static final VarHandle STIRS = OwnFields.handle(MethodHandles.lookup(), "stirs", int.class);
+
     /** With more active threads than this, those that are parked are {@linkplain #setAside set aside} at each save. */
     private static final int CROWD = 256;
 
@@ -33,6 +37,9 @@ public final class FrameSet {
     private int activeCount;
 
     private int departures;
+
+    /** See {@link ResidentObject#stirs}. */
+    private int stirs;
 
     /** Null until a frame is {@link #list listed}. */
     private @Nullable LinkedHashSet<Frame> listed;
@@ -130,7 +137,17 @@ public final class FrameSet {
         return active != null || suspended > 0;
     }
 
+    /** Whoever sees the new count sees all that the calling thread has changed. */
+    void stir() {
+        STIRS.setRelease(this, stirs + 1);
+    }
+
+    int stirs() {
+        return (int) STIRS.getAcquire(this);
+    }
+
     void deactivate(ThreadSegment segment) {
+        stir();
         if (segment.suspended) {
             segment.suspended = false;
             suspended--;

@@ -147,6 +147,11 @@ public abstract sealed class Monitor permits ResidentHold {
         return name;
     }
 
+    /** Spares the hashing of a name that the caller has. With 0 it is still worked out when it is needed. */
+    public final void knowMonitorName(long known) {
+        name = known;
+    }
+
     /** Returns whether the holder was notified, once. The caller passes that on. */
     public final boolean takeNotification() {
         boolean notified = holderNotified;

@@ -83,6 +83,30 @@ public final class ResidentObject extends ResidentSaver {
         return laterChanges;
     }
 
+    /**
+     * Whether nothing goes on in the object but the code of its calls: no making, saving, deleting or failing, no task, transaction or
+     * private lock, and no call with writes of its own to save. Without the lock it is only a hint.
+     */
+    public boolean hasOnlyItsHold() {
+        return saver == null
+                && maker() == null
+                && tasks == null
+                && kept == null
+                && locks == null
+                && laterChanges == null
+                && !discarded
+                && !isDeletedInHold()
+                && !hasTakeBacks()
+                && ofRefusedResults() == 0
+                && !frames.anyWatchedOrUnsaved()
+                && frames.pausedInUpdates == 0;
+    }
+
+    /** Changes whenever a thread stops running in the object, or ends a save. Needs no lock; see {@code LoneRelease}. */
+    public int stirs() {
+        return frames.stirs();
+    }
+
     // Its time on this node
 
     /** Operations in progress, holds, and changes that await undoing. The object stays on this node while there are any. */

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract sealed class SegmentLoading extends SegmentMonitors permits SegmentActivity {
     private @Nullable ResidentObject loadingHere;
+    private @Nullable Object bodyAhead;
     private boolean insideLoad;
     private int snapshots;
 
@@ -15,6 +16,15 @@ public abstract sealed class SegmentLoading extends SegmentMonitors permits Segm
     public final void setLoading(@Nullable ResidentObject here, boolean anywhere) {
         loadingHere = here;
         insideLoad = anywhere;
+    }
+
+    public final void setBodyAhead(@Nullable Object body) {
+        bodyAhead = body;
+    }
+
+    /** The body that the thread is loading before it enters, which is not yet its object's. For the segment's own thread. */
+    public final @Nullable Object bodyAhead() {
+        return bodyAhead;
     }
 
     final void setInsideLoad(boolean anywhere) {

@@ -249,6 +249,7 @@ public final class Snapshots {
             saver.countSnapshots(-1);
             saver.setInsideLoad(resident.saverWasLoading);
             resident.saver = null;
+            resident.frames.stir();
             resident.wakeSleepers();
         }
     }

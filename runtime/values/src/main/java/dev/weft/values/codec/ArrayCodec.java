@@ -19,6 +19,7 @@ public final class ArrayCodec extends TypeCodec {
     private final long firstElement;
     private final Class<?> component;
     private final Primitive primitive;
+    private final int width;
 
     public ArrayCodec(Class<?> type) {
         super(new TypeLayout(TypeLayout.Form.ARRAY, type.getName()).withSupertypes(Supertypes.of(type)), REFILLABLE);
@@ -26,41 +27,39 @@ public final class ArrayCodec extends TypeCodec {
         firstElement = RawMemory.firstElement(type);
         component = type.getComponentType();
         primitive = Primitive.of(component);
+        width = primitive.width();
     }
 
-    /** For an array of references; the others have {@link #writeElements}. */
+    /** For an array of references; the others have {@link #writeWhole}. */
     @Override
     public @Nullable Object[] write(Object value, WriteContext writer) {
         return (Object[]) value;
     }
 
     public int width() {
-        return primitive.width();
+        return width;
     }
 
     /** Writes all that follows the type of an array of primitives. Its length is known, so a long head need not move up. */
     public void writeWhole(Object array, WriteContext writer) {
-        writer.need(bytesOf(array));
-        writeWhole(array, writer.out());
-    }
-
-    /** The same, for a caller that answers for the limits on size. */
-    public void writeWhole(Object array, Out out) {
-        writeElements(array, out.varint(bytesOf(array)));
+        long length = bytesOf(array);
+        writer.need(length);
+        Out out = writer.out().varint(length);
+        copyOut(array, Math.toIntExact(length), out);
         out.u8(0);
     }
 
     /** What the elements of an array of primitives take. */
     public long bytesOf(Object array) {
-        return (long) length(array) * width();
+        return (long) length(array) * width;
     }
 
-    public void writeElements(Object array, Out out) {
-        int length = Math.multiplyExact(length(type.cast(array)), primitive.width());
-        // With room for the numbers around it, lest they double a large buffer.
-        out.reserve(length + 16);
-        RawMemory.copy(array, firstElement, out.array(), FIRST_BYTE + out.size(), length);
-        out.truncate(out.size() + length);
+    private void copyOut(Object array, int length, Out out) {
+        if (array.getClass() != type || width == 0) {
+            throw new ClassCastException(array.getClass().getName());
+        }
+        int at = out.skip(length);
+        RawMemory.copy(array, firstElement, out.array(), FIRST_BYTE + at, length);
     }
 
     /** An array of primitives with these bytes. */
@@ -86,12 +85,12 @@ public final class ArrayCodec extends TypeCodec {
     }
 
     private Object newArray(int bytes) {
-        return switch (primitive) {
-            case LONG -> new long[bytes / Long.BYTES];
-            case INT -> new int[bytes / Integer.BYTES];
-            case BYTE -> new byte[bytes];
-            default -> Array.newInstance(component, bytes / primitive.width());
-        };
+        if (type == long[].class) {
+            return new long[bytes / Long.BYTES];
+        }
+        return type == int[].class
+                ? new int[bytes / Integer.BYTES]
+                : type == byte[].class ? new byte[bytes] : Array.newInstance(component, bytes / width);
     }
 
     @Override
@@ -110,7 +109,7 @@ public final class ArrayCodec extends TypeCodec {
 
     private void readElements(byte[] bytes, int from, int length, Object array) {
         Objects.checkFromIndexSize(from, length, bytes.length);
-        if (array.getClass() != type || bytesOf(array) != length) {
+        if (array.getClass() != type || width == 0 || bytesOf(array) != length) {
             throw new IllegalArgumentException("malformed input: an array of " + length + " bytes");
         }
         if (array instanceof boolean[] flags) {

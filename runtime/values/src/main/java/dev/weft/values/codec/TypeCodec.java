@@ -1,5 +1,6 @@
 package dev.weft.values.codec;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.ValueException;
 import dev.weft.wire.In;
@@ -51,6 +52,9 @@ public abstract class TypeCodec {
     /** In a state, its head ends with sums of the keys in its arrays and lists. */
     public static final int KEY_ARRAYS = 1 << 15;
 
+    private static final AtomicLong IDS = new AtomicLong();
+
+    private final long id = IDS.incrementAndGet();
     private final TypeLayout layout;
     private final byte[] descriptor;
     private final boolean hasIdentity;
@@ -74,6 +78,11 @@ public abstract class TypeCodec {
 
     public final int traitsAmong(int some) {
         return traits & some;
+    }
+
+    /** No other codec in this process has it. */
+    public final long id() {
+        return id;
     }
 
     public final TypeLayout layout() {

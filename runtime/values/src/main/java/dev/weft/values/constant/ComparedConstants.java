@@ -66,6 +66,10 @@ public final class ComparedConstants {
         }
     }
 
+    static boolean any() {
+        return announced.length > 0;
+    }
+
     private static boolean mayBeNamed(Object value) {
         Class<?> type = value.getClass();
         return type.isArray() ? Array.getLength(value) == 0 : type != Object.class && Classes.isJdk(type);

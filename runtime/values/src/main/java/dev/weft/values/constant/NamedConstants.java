@@ -32,6 +32,11 @@ public final class NamedConstants implements ConstantFinder {
     }
 
     @Override
+    public boolean mayHaveCompared() {
+        return ComparedConstants.any();
+    }
+
+    @Override
     public TypeCodec codecOf(Object value, ObjectCodec plain, @Nullable GraphNode holder) {
         TypeCodec codec = fixedCodecOf(value, plain, holder);
         return codec != plain ? codec : sentinels.codecOfCaching(value, plain);

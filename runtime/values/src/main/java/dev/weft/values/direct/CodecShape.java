@@ -1,5 +1,6 @@
 package dev.weft.values.direct;
 
+import java.util.Map;
 import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.format.Heads;
@@ -13,7 +14,7 @@ import dev.weft.wire.Out;
 import org.jspecify.annotations.Nullable;
 
 /** Any type whose own codec does the work, such as a date, an exception or one of the JDK's collections. */
-final class CodecShape extends Shape {
+sealed class CodecShape extends Shape permits CollectionShape {
 
     /** How the type was described, if that may differ from today's description. */
     private final @Nullable TypeDescriptor saved;
@@ -30,11 +31,7 @@ final class CodecShape extends Shape {
         @Nullable Object[] parts = codec.write(value, writer);
         Heads.end(out, headAt);
         if (hasIdentity) {
-            out.varint(parts.length);
-            for (Object part : parts) {
-                writer.write(part);
-                writer.need(0);
-            }
+            writer.writeParts(parts);
         }
     }
 
@@ -47,7 +44,7 @@ final class CodecShape extends Shape {
     }
 
     private Object readValue(DirectReader reader, int headAt, int length) {
-        Object value = codec.create(reader.head(headAt, length), 0, reader);
+        Object value = codec.create(new In(reader.in().array(), headAt, length), 0, reader);
         NeedsWalk.unless((saved == null || !saved.hasLostSupertype(value)) && !reader.standsForBody(value));
         return value;
     }
@@ -62,12 +59,20 @@ final class CodecShape extends Shape {
         node.reset(codec, value, parts);
         Object filled = reader.fill(node, number);
         if (codec.is(TypeCodec.SETTLES)) {
-            // Such keys are complete, and hashing them runs none of the application's code.
-            NeedsWalk.unless(((CollectionCodec) codec).allKeysMatch(node, CodecShape::isPlainKey));
+            requirePlainKeys(node.value(), parts, ((CollectionCodec) codec).offset());
             codec.settle(node);
             NeedsWalk.unless(codec.isIntact(node, false));
         }
         return filled;
+    }
+
+    /** Such keys are complete, and hashing them runs none of the application's code. The first is that part. */
+    static void requirePlainKeys(Object collection, @Nullable Object[] parts, int first) {
+        int stride = collection instanceof Map ? 2 : 1;
+        for (int i = first; i < parts.length; i += stride) {
+            Object key = parts[i];
+            NeedsWalk.unless(key instanceof String || key instanceof Long || key instanceof Integer || isPlainKey(key));
+        }
     }
 
     private static boolean isPlainKey(@Nullable Object key) {

@@ -23,14 +23,12 @@ public final class DirectCodec {
     /** Bounds the recursion to a few kilobytes of stack. */
     static final int MOST_DEPTH = 12;
 
-    private final CodecRegistry codecs;
-    private final ConstantFinder constants;
-    private final Shapes shapes;
+    /** A state begins with the format's version, and says that it has one value. */
+    private static final int STATE_HEAD_BYTES = 2;
 
-    /** A thread that finds a spare taken makes a new one. One that has thrown is not given back. */
-    private final AtomicReference<@Nullable DirectWriter> spareWriter = new AtomicReference<>();
-
-    private final AtomicReference<@Nullable DirectReader> spareReader = new AtomicReference<>();
+    final CodecRegistry codecs;
+    final ConstantFinder constants;
+    final Shapes shapes;
 
     public DirectCodec(CodecRegistry codecs, ConstantFinder constants) {
         this.codecs = codecs;
@@ -41,60 +39,55 @@ public final class DirectCodec {
     /** False if the values need the general walk. */
     public boolean write(Out out, @Nullable Object[] values) {
         int start = out.size();
-        out.u8(Tag.VERSION).varint(values.length);
-        int next = writeScalars(out, values, 0);
-        if (next == values.length || writeFlat(out, values, next)) {
-            return true; // most calls need no writer
+        if (writeFlat(out.u8(Tag.VERSION).varint(values.length), values)) {
+            return true;
         }
-        DirectWriter writer = takeWriter();
-        boolean written = writer.writeCall(out, values, next);
-        giveBack(writer);
+        out.truncate(start);
+        boolean written = new DirectWriter(this, out, false).writeCall(values);
         if (!written) {
             out.truncate(start);
         }
         return written;
     }
 
-    /** Returns the index of the first value that is no scalar. */
-    private int writeScalars(Out out, @Nullable Object[] values, int from) {
-        int next = from;
-        while (next < values.length
-                && (values[next] == null || constants.maybeCompared(values[next], true) == null)
-                && Scalars.write(values[next], out)) {
-            next++;
+    /** False, after some bytes, unless the values are scalars with at most one flat object among them. Those of most calls are. */
+    private boolean writeFlat(Out out, @Nullable Object[] values) {
+        ConstantFinder compared = maybeCompared();
+        boolean hasObject = false;
+        for (Object value : values) {
+            if (FlatCodec.isNamed(compared, value)) {
+                return false;
+            }
+            if (!Scalars.write(value, out) && value != null) {
+                FlatCodec flat = hasObject ? null : shapes.maybeFlatForCalls(value.getClass());
+                if (flat == null || flat.write(value, out, compared) == null) {
+                    return false;
+                }
+                hasObject = true;
+            }
         }
-        return next;
+        return true;
     }
 
-    /** Writes nothing unless the values from that index on are a flat object and then scalars. */
-    private boolean writeFlat(Out out, @Nullable Object[] values, int index) {
-        Object value = Objects.requireNonNull(values[index]);
-        Shapes.OfClass known;
-        try {
-            known = Scalars.isScalarType(value.getClass()) ? null : shapes.of(value.getClass());
-        } catch (ValueException _) {
-            return false;
-        }
-        Shape shape = known == null || !known.fitsCalls() ? null : known.shape();
-        FlatClass flat = shape == null ? null : shape.flat;
-        if (shape == null
-                || flat == null
-                || flat.codec.carriesFields()
-                || !flat.codec.isOrdinary()
-                || constants.maybeCompared(value, true) != null) {
-            return false;
-        }
-        int start = out.size();
-        out.raw(shape.declaration, 0, shape.declaration.length);
-        boolean written = flat.write(flat.newTable(value), out, constants)
-                && writeScalars(out, values, index + 1) == values.length;
-        if (!written) {
-            out.truncate(start);
-        }
-        return written;
+    private @Nullable ConstantFinder maybeCompared() {
+        return constants.mayHaveCompared() ? constants : null;
     }
 
-    /** Null unless the values are scalars, with at most one flat object among them. */
+    /** Null if the values need the general walk. */
+    public @Nullable Object @Nullable [] read(In in) {
+        int start = in.position();
+        @Nullable Object[] values = readFlat(in);
+        if (values == null) {
+            in.rewind(start);
+            values = new DirectReader(this, in, null).readCall();
+        }
+        if (values == null) {
+            in.rewind(start);
+        }
+        return values;
+    }
+
+    /** Null unless the values are as {@link #writeFlat} needs them. */
     private @Nullable Object @Nullable [] readFlat(In in) {
         try {
             int count = in.u8() == Tag.VERSION ? in.count() : Integer.MAX_VALUE;
@@ -104,22 +97,24 @@ public final class DirectCodec {
             @Nullable Object[] values = new Object[count];
             boolean hasObject = false;
             for (int i = 0; i < count; i++) {
+                int at = in.position();
                 int tag = in.count();
                 if (tag <= Tag.STRING) {
-                    values[i] = FlatClass.readScalar(tag, in);
+                    values[i] = FlatCodec.readScalar(tag, in);
                     continue;
                 }
-                Shape shape = tag == Tag.NEW_TYPE && !hasObject ? shapes.maybeDescribed(in) : null;
-                FlatClass flat = shape == null ? null : shape.flat;
-                if (flat == null) {
+                FieldsShape shape = tag == Tag.NEW_TYPE && !hasObject ? shapes.guessDescribed(in) : null;
+                FlatCodec flat = shape == null ? null : shape.flat();
+                if (shape == null || flat == null) {
                     return null;
                 }
-                hasObject = true;
-                Object value = RawMemory.blank(flat.codec.type());
-                if (!flat.read(flat.newTable(value), in)) {
+                in.rewind(at);
+                Object value = shape.blank();
+                if (flat.read(value, in) == null) {
                     return null;
                 }
                 values[i] = value;
+                hasObject = true;
             }
             return values;
         } catch (RuntimeException _) {
@@ -127,42 +122,18 @@ public final class DirectCodec {
         }
     }
 
-    /** Null if the values need the general walk. */
-    public @Nullable Object @Nullable [] read(In in) {
-        int start = in.position();
-        @Nullable Object[] flat = readFlat(in);
-        if (flat != null) {
-            return flat; // most calls need no reader
-        }
-        in.rewind(start);
-        DirectReader reader = takeReader();
-        @Nullable Object[] values = reader.readCall(in);
-        giveBack(reader);
-        if (values == null) {
-            in.rewind(start);
-        }
-        return values;
-    }
-
     /** Null if the body needs the general walk. */
     public @Nullable ObjectTable writeState(Out out, Object body) {
         Shape shape = shapes.maybeOfBody(body.getClass());
-        if (shape == null || shape.skipsWrite()) {
-            return null;
-        }
         int start = out.size();
-        FlatClass flat = shape.flat;
-        if (flat != null && !flat.codec.carriesFields()) {
-            Object[] objects = flat.newTable(body);
-            out.u8(Tag.VERSION).u8(1).raw(shape.declaration, 0, shape.declaration.length);
-            if (flat.write(objects, out, constants)) {
-                return ObjectTable.of(objects);
-            }
-            out.truncate(start);
+        FlatCodec flat = shape instanceof FieldsShape fields && fields.isAlwaysItsFields() ? fields.flat() : null;
+        Object[] objects = flat == null ? null : flat.write(body, out.u8(Tag.VERSION).u8(1), maybeCompared());
+        if (objects != null) {
+            return new FirstObjects(objects, objects.length);
         }
-        DirectWriter writer = takeWriter();
-        ObjectTable table = writer.writeState(out, body, shape);
-        giveBack(writer);
+        out.truncate(start);
+        ObjectTable table =
+                shape == null || shape.skipsWrite() ? null : new DirectWriter(this, out, true).writeState(body, shape);
         if (table == null) {
             out.truncate(start);
         }
@@ -172,55 +143,26 @@ public final class DirectCodec {
     /** Null if the state needs the general walk, in which case some of the body's fields may have been set. */
     public @Nullable ObjectTable readState(byte[] state, Object blank) {
         Shape shape = shapes.maybeOfBody(blank.getClass());
-        if (shape == null || shape.skipsRead()) {
+        if (shape == null || state.length < STATE_HEAD_BYTES || state[0] != Tag.VERSION || state[1] != 1) {
             return null;
         }
-        ObjectTable flat = readFlatState(new In(state), blank, shape);
-        if (flat != null) {
-            return flat;
-        }
-        DirectReader reader = takeReader();
-        ObjectTable table = reader.readState(new In(state), blank, shape);
-        giveBack(reader);
-        return table;
+        FlatCodec flat = shape instanceof FieldsShape fields ? fields.flat() : null;
+        ObjectTable table = flat == null ? null : readFlatState(flat, afterHead(state), blank);
+        return table != null || shape.skipsRead()
+                ? table
+                : new DirectReader(this, afterHead(state), blank).readState(shape);
     }
 
-    private static @Nullable ObjectTable readFlatState(In in, Object blank, Shape shape) {
-        FlatClass flat = shape.flat;
-        if (flat == null) {
-            return null;
-        }
-        Object[] objects = flat.newTable(blank);
+    private static In afterHead(byte[] state) {
+        return new In(state, STATE_HEAD_BYTES, state.length - STATE_HEAD_BYTES);
+    }
+
+    private static @Nullable ObjectTable readFlatState(FlatCodec flat, In in, Object blank) {
         try {
-            return in.u8() == Tag.VERSION
-                            && in.u8() == 1
-                            && Shape.skip(in, shape.declaration)
-                            && flat.read(objects, in)
-                            && in.remaining() == 0
-                    ? ObjectTable.of(objects)
-                    : null;
+            Object[] objects = flat.read(blank, in);
+            return objects != null && in.remaining() == 0 ? new FirstObjects(objects, objects.length) : null;
         } catch (RuntimeException _) {
             return null;
         }
-    }
-
-    private DirectWriter takeWriter() {
-        DirectWriter writer = spareWriter.getAndSet(null);
-        return writer == null ? new DirectWriter(codecs, constants, shapes) : writer;
-    }
-
-    private void giveBack(DirectWriter writer) {
-        writer.clear();
-        spareWriter.setRelease(writer);
-    }
-
-    private DirectReader takeReader() {
-        DirectReader reader = spareReader.getAndSet(null);
-        return reader == null ? new DirectReader(codecs, shapes) : reader;
-    }
-
-    private void giveBack(DirectReader reader) {
-        reader.clear();
-        spareReader.setRelease(reader);
     }
 }

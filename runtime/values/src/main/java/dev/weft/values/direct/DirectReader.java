@@ -18,22 +18,23 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one graph at a time by recursion, for one thread. See {@link DirectCodec}. */
+/** Reads one graph by recursion. It is made for that graph, which costs less than to clear and share one. See {@link DirectCodec}. */
 final class DirectReader implements ReadContext {
-
-    private static final int KEPT_PLACES = 16;
+    private static final int FIRST_PLACES = 4;
+    private static final Shape[] NO_SHAPES = {};
 
     /** How many places the graph's hash tables may have beyond what their entries need. It is less than the general walk allows. */
     private static final int SPARE_TABLE_PLACES = 1 << 16;
 
-    private final CodecRegistry codecs;
-    private final Shapes shapes;
-    private final In head = new In(Bytes.NONE);
-    private In in = head;
-    private @Nullable Object body;
-    private Object[] objects = new Object[KEPT_PLACES];
+    private final DirectCodec direct;
+    private final In in;
+
+    /** Null unless the graph is a state. */
+    private final @Nullable Object body;
+
+    private Object[] objects = TypeCodec.NO_PARTS;
     private int objectCount;
-    private Shape[] types = new Shape[KEPT_PLACES];
+    private Shape[] types = NO_SHAPES;
     private int typeCount;
     private @Nullable List<String> longStrings;
     private int depth;
@@ -45,35 +46,18 @@ final class DirectReader implements ReadContext {
     /** The number of the object that its codec is filling. */
     private int filling;
 
-    DirectReader(CodecRegistry codecs, Shapes shapes) {
-        this.codecs = codecs;
-        this.shapes = shapes;
-    }
-
-    /** Lets go of the graph, so that the reader can be used again. */
-    void clear() {
-        in = head.reset(Bytes.NONE, 0, 0);
-        if (objects.length > KEPT_PLACES) {
-            objects = new Object[KEPT_PLACES];
-        } else {
-            Arrays.fill(objects, 0, objectCount, null);
-        }
-        body = null;
-        longStrings = null;
-        objectCount = 0;
-        typeCount = 0;
-        depth = 0;
-        tablePlaces = 0;
-        owed = 0;
+    DirectReader(DirectCodec direct, In in, @Nullable Object body) {
+        this.direct = direct;
+        this.in = in;
+        this.body = body;
     }
 
     /** Null if the values need the general walk, which also says what is wrong with damaged bytes. */
     @Nullable
-    Object @Nullable [] readCall(In from) {
-        in = from;
+    Object @Nullable [] readCall() {
         Shape first = null;
         try {
-            expect(Tag.VERSION);
+            NeedsWalk.unless(in.u8() == Tag.VERSION);
             @Nullable Object[] values = newParts();
             for (int i = 0; i < values.length; i++) {
                 owed--;
@@ -82,7 +66,7 @@ final class DirectReader implements ReadContext {
                     values[i] = read(tag);
                     continue;
                 }
-                first = shapes.maybeDescribed(in);
+                first = direct.shapes.maybeDescribed(in);
                 if (first == null || first.skipsRead()) {
                     return null;
                 }
@@ -97,17 +81,15 @@ final class DirectReader implements ReadContext {
         }
     }
 
-    /** Null if the state needs the general walk. */
+    /** For input that is at the body's type. Null if the state needs the general walk. */
     @Nullable
-    ObjectTable readState(In from, Object blank, Shape shape) {
-        in = from;
-        body = blank;
+    ObjectTable readState(Shape shape) {
         try {
-            if (in.u8() != Tag.VERSION || in.u8() != 1 || !Shape.skip(in, shape.declaration)) {
+            if (!shape.skipDeclaration(in)) {
                 return null;
             }
             var _ = readAs(declare(shape), 0);
-            return in.remaining() == 0 ? ObjectTable.of(Arrays.copyOf(objects, objectCount)) : null;
+            return in.remaining() == 0 ? new FirstObjects(objects, objectCount) : null;
         } catch (RuntimeException _) {
             shape.readFailed();
             return null;
@@ -144,7 +126,7 @@ final class DirectReader implements ReadContext {
         int hash = first == Tag.HASHED ? in.i32() : 0;
         int tag = first == Tag.HASHED ? in.count() : first;
         Shape shape = tag == Tag.NEW_TYPE
-                ? declare(shapes.maybeDescribed(in))
+                ? declare(direct.shapes.maybeDescribed(in))
                 : types[Objects.checkIndex(tag - Tag.FIRST_TYPE, typeCount)];
         return readAs(shape, hash);
     }
@@ -154,7 +136,7 @@ final class DirectReader implements ReadContext {
             throw new NeedsWalk();
         }
         if (typeCount == types.length) {
-            types = Arrays.copyOf(types, 4 * typeCount);
+            types = typeCount == 0 ? new Shape[FIRST_PLACES] : Arrays.copyOf(types, 4 * typeCount);
         }
         types[typeCount++] = shape;
         return shape;
@@ -181,16 +163,11 @@ final class DirectReader implements ReadContext {
     /** As {@link #read()}, for a value that most likely has this shape. */
     @Nullable
     Object readArray(PrimitiveArrayShape likely) {
-        if (!Shape.skip(in, likely.declaration)) {
+        if (!likely.skipDeclaration(in)) {
             return read();
         }
         declare(likely);
         return likely.read(this, 0);
-    }
-
-    /** Reads a number that today's class fixes. */
-    void expect(int count) {
-        NeedsWalk.unless(in.varint() == count);
     }
 
     /** Gives a new object the next number, and its hash code unless that is 0. */
@@ -199,14 +176,9 @@ final class DirectReader implements ReadContext {
             IdentityHashes.give(value, hash);
         }
         if (objectCount == objects.length) {
-            objects = Arrays.copyOf(objects, 4 * objectCount);
+            objects = objectCount == 0 ? new Object[FIRST_PLACES] : Arrays.copyOf(objects, 4 * objectCount);
         }
         objects[objectCount++] = value;
-    }
-
-    /** Those bytes of the input, until the next call. */
-    In head(int from, int length) {
-        return head.reset(in.array(), from, length);
     }
 
     /** Reads how many parts there are, and makes room for them. */
@@ -221,7 +193,8 @@ final class DirectReader implements ReadContext {
     void readParts(@Nullable Object[] parts) {
         for (int i = 0; i < parts.length; i++) {
             owed--;
-            parts[i] = read();
+            int tag = in.count();
+            parts[i] = tag < Tag.STRING ? Scalars.read(tag, in) : read(tag);
         }
     }
 
@@ -233,7 +206,7 @@ final class DirectReader implements ReadContext {
     }
 
     boolean standsForBody(Object value) {
-        return body != null && codecs.isSameShared(value, body);
+        return body != null && direct.codecs.isSameShared(value, body);
     }
 
     // What codecs ask

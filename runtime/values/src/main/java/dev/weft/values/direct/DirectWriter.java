@@ -1,5 +1,6 @@
 package dev.weft.values.direct;
 
+import java.util.Arrays;
 import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.codec.WriteContext;
@@ -16,54 +17,57 @@ import dev.weft.values.registry.CodecRegistry;
 import dev.weft.wire.Out;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one graph at a time by recursion, for one thread. See {@link DirectCodec}. */
+/** Writes one graph by recursion. It is made for that graph, which costs less than to clear and share one. See {@link DirectCodec}. */
 final class DirectWriter implements WriteContext {
+    /** Up to this many objects are told apart by a search, since a first identity hash is slow. */
+    private static final int SEARCHED = 24;
 
-    private static final Out NOWHERE = new Out(0);
+    private static final int FIRST_PLACES = 4;
+    private static final int[] NO_NUMBERS = {};
+    private static final long[] NO_IDS = {};
 
-    private final CodecRegistry codecs;
-    private final ConstantFinder constants;
-    private final Shapes shapes;
-    private final GraphNumbering numbering = new GraphNumbering();
-
-    /** The numbers of the objects whose parts are being written, outermost first. */
-    private final int[] holders = new int[DirectCodec.MOST_DEPTH];
-
-    private int depth;
-    private Out out = NOWHERE;
-    private boolean isState;
+    private final DirectCodec direct;
+    private final Out out;
+    private final boolean isState;
+    private final boolean mayMeetCompared;
 
     /** The size of the buffer past which the graph may be over its limit. */
-    private long end;
+    private final int end;
 
-    DirectWriter(CodecRegistry codecs, ConstantFinder constants, Shapes shapes) {
-        this.codecs = codecs;
-        this.constants = constants;
-        this.shapes = shapes;
+    /** By their numbers in the graph. */
+    private Object[] objects = TypeCodec.NO_PARTS;
+
+    private int objectCount;
+
+    /** The IDs of the shapes that have been declared, in order. */
+    private long[] types = NO_IDS;
+
+    private int typeCount;
+
+    /** The numbers of the objects whose parts are being written, outermost first. */
+    private int[] holders = NO_NUMBERS;
+
+    private int depth;
+
+    /** Null until the graph has a long string, or more objects than are searched. */
+    private @Nullable GraphNumbering numbering;
+
+    DirectWriter(DirectCodec direct, Out out, boolean isState) {
+        this.direct = direct;
+        this.out = out;
+        this.isState = isState;
+        mayMeetCompared = direct.constants.mayHaveCompared();
+        end = isState ? SizeLimits.MAX_STATE_BYTES : SizeLimits.MAX_CALL_BYTES;
     }
 
-    private void begin(Out to, boolean state) {
-        out = to;
-        isState = state;
-        depth = 0;
-        end = state ? SizeLimits.MAX_STATE_BYTES : SizeLimits.MAX_CALL_BYTES;
-    }
-
-    /** Lets go of the graph, so that the writer can be used again. */
-    void clear() {
-        out = NOWHERE;
-        numbering.clear();
-    }
-
-    /** Writes the values from that index on. Those before it were scalars. False if they need the general walk. */
-    boolean writeCall(Out to, @Nullable Object[] values, int from) {
-        begin(to, false);
+    /** False if the values need the general walk. */
+    boolean writeCall(@Nullable Object[] values) {
+        out.u8(Tag.VERSION).varint(values.length);
         Shape first = null;
         try {
-            for (int i = from; i < values.length; i++) {
-                Object value = values[i];
+            for (Object value : values) {
                 if (!writeScalar(value) && value != null) {
-                    Shapes.OfClass known = shapes.of(value.getClass());
+                    Shapes.OfClass known = direct.shapes.of(value.getClass());
                     if (first == null) {
                         first = known.shape();
                         if (first == null || first.skipsWrite()) {
@@ -84,14 +88,13 @@ final class DirectWriter implements WriteContext {
 
     /** Null if the body needs the general walk. */
     @Nullable
-    ObjectTable writeState(Out to, Object body, Shape shape) {
-        begin(to, true);
-        to.u8(Tag.VERSION).u8(1);
+    ObjectTable writeState(Object body, Shape shape) {
+        out.u8(Tag.VERSION).u8(1);
         try {
             NeedsWalk.unless(shape.codec.forValue(body) == shape.codec && isNew(body));
             writeObject(body, shape);
             need(0);
-            return numbering.table();
+            return new FirstObjects(objects, objectCount);
         } catch (NeedsWalk | ValueException _) {
             shape.writeFailed();
             return null;
@@ -102,16 +105,23 @@ final class DirectWriter implements WriteContext {
 
     void write(@Nullable Object value) {
         if (!writeScalar(value) && value != null) {
-            writeTyped(value, shapes.of(value.getClass()));
+            writeTyped(value, direct.shapes.of(value.getClass()));
         }
     }
 
-    /** As {@link #write}, for a value that is null or has this shape. */
-    void writeArray(@Nullable Object array, PrimitiveArrayShape shape) {
-        if (array == null) {
-            write(null);
-            return;
+    /** Writes how many there are, and then each. */
+    void writeParts(@Nullable Object[] parts) {
+        Out to = out.varint(parts.length);
+        for (Object part : parts) {
+            if (mayMeetCompared || !Scalars.write(part, to)) {
+                write(part);
+            }
+            NeedsWalk.unless(to.size() <= end);
         }
+    }
+
+    /** As {@link #write}, for a value that has this shape. */
+    void writeArray(Object array, PrimitiveArrayShape shape) {
         requireUnnamed(array);
         if (isNew(array)) {
             writeType(shape);
@@ -121,18 +131,26 @@ final class DirectWriter implements WriteContext {
 
     /** False if the value needs a type. */
     private boolean writeScalar(@Nullable Object value) {
-        if (value != null) {
-            requireUnnamed(value);
-        }
-        if (value instanceof String text && text.length() >= Tag.LONG_STRING) {
-            var _ = numbering.writeLongString(text, this);
-            return true;
-        }
-        return Scalars.write(value, out);
+        requireUnnamed(value);
+        return Scalars.write(value, out) || (value instanceof String text && writeLongString(text));
     }
 
-    private void requireUnnamed(Object value) {
-        NeedsWalk.unless(constants.maybeCompared(value, true) == null);
+    private boolean writeLongString(String text) {
+        var _ = numbering().writeLongString(text, this);
+        return true;
+    }
+
+    private GraphNumbering numbering() {
+        if (numbering == null) {
+            numbering = new GraphNumbering();
+        }
+        return numbering;
+    }
+
+    private void requireUnnamed(@Nullable Object value) {
+        if (mayMeetCompared && value != null) {
+            NeedsWalk.unless(direct.constants.maybeCompared(value, true) == null);
+        }
     }
 
     private void writeTyped(Object value, Shapes.OfClass known) {
@@ -155,7 +173,7 @@ final class DirectWriter implements WriteContext {
     private boolean isWrittenBy(TypeCodec codec, Object value) {
         if (codec instanceof ObjectCodec object) {
             return !object.carriesFields()
-                    && (object.isOrdinary() || constants.codecOf(value, object, holder(depth - 1)) == object);
+                    && (object.isOrdinary() || direct.constants.codecOf(value, object, holder(depth - 1)) == object);
         }
         return codec.forValue(value) == codec;
     }
@@ -165,8 +183,8 @@ final class DirectWriter implements WriteContext {
         if (level < 0) {
             return null;
         }
-        Object value = numbering.object(holders[level]);
-        TypeCodec codec = codecs.of(value.getClass());
+        Object value = objects[holders[level]];
+        TypeCodec codec = direct.codecs.of(value.getClass());
         GraphNode node = new GraphNode(codec) {
             @Override
             public @Nullable GraphNode parent() {
@@ -179,30 +197,63 @@ final class DirectWriter implements WriteContext {
 
     /** Numbers the object. If it has been written before, this writes a reference to it. */
     private boolean isNew(Object value) {
-        int number = numbering.numberOfObject(value);
+        Object[] known = objects;
+        int count = objectCount;
+        int number = count < SEARCHED ? count - 1 : lookUp(value);
+        while (number >= 0 && known[number] != value) {
+            number--;
+        }
         if (number >= 0) {
             NeedsWalk.unless(number > 0 || !isState);
             out.u8(Tag.SAME_OBJECT).varint(number);
+            return false;
         }
-        return number < 0;
+        if (count == known.length) {
+            known = count == 0 ? new Object[FIRST_PLACES] : Arrays.copyOf(known, 4 * count);
+            objects = known;
+        }
+        known[count] = value;
+        objectCount = count + 1;
+        return true;
+    }
+
+    /** The object's number, or -1 if it is to get the next. */
+    private int lookUp(Object value) {
+        GraphNumbering all = numbering();
+        while (all.objectCount() < objectCount) {
+            var _ = all.numberOfObject(objects[all.objectCount()]);
+        }
+        return all.numberOfObject(value);
     }
 
     /** For the object that was numbered last. */
     private void writeObject(Object value, Shape shape) {
         NeedsWalk.unless(depth < DirectCodec.MOST_DEPTH);
         writeType(shape);
-        holders[depth++] = numbering.objectCount() - 1;
+        if (holders.length == 0) {
+            holders = new int[DirectCodec.MOST_DEPTH];
+        }
+        holders[depth++] = objectCount - 1;
         shape.write(value, this);
         depth--;
     }
 
     private void writeType(Shape shape) {
-        int number = numbering.numberOfType(shape.codec);
-        if (number < 0) {
-            out.raw(shape.declaration, 0, shape.declaration.length);
-        } else {
-            out.varint((long) Tag.FIRST_TYPE + number);
+        long[] known = types;
+        int count = typeCount;
+        for (int number = 0; number < count; number++) {
+            if (known[number] == shape.id) {
+                out.varint((long) Tag.FIRST_TYPE + number);
+                return;
+            }
         }
+        if (count == known.length) {
+            known = count == 0 ? new long[FIRST_PLACES] : Arrays.copyOf(known, 4 * count);
+            types = known;
+        }
+        known[count] = shape.id;
+        typeCount = count + 1;
+        out.raw(shape.declaration, 0, shape.declaration.length);
     }
 
     // What codecs ask
@@ -230,7 +281,7 @@ final class DirectWriter implements WriteContext {
     @Override
     public void requireDistinct(@Nullable Object[] parts, int first, int stride) {
         for (int i = first; isState && i < parts.length; i += stride) {
-            NeedsWalk.unless(!DistinctKeys.mayChange(parts[i], codecs));
+            NeedsWalk.unless(!DistinctKeys.mayChange(parts[i], direct.codecs));
         }
     }
 

@@ -23,7 +23,7 @@ final class PrimitiveArrayShape extends Shape {
         In in = reader.in();
         int length = in.count();
         Object array = arrays.arrayOf(in.array(), in.skip(length), length);
-        reader.expect(0);
+        NeedsWalk.unless(in.varint() == 0);
         reader.add(array, hash);
         return array;
     }

@@ -1,5 +1,7 @@
 package dev.weft.values.direct;
 
+import dev.weft.values.reflect.RawMemory;
+import java.util.concurrent.atomic.AtomicInteger;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.format.Tag;
 import dev.weft.wire.In;
@@ -19,9 +21,8 @@ abstract class Shape {
     /** The tag and the description that declare the type in a graph. */
     final byte[] declaration;
 
-    /** Set before the shape is published, if its class is one. */
-    @Nullable
-    FlatClass flat;
+    /** Its codec's. An enum's constants may have classes, and so shapes, of their own, and yet are of one type. */
+    final long id;
 
     // Threads race on these, which only changes who takes the short cut.
     private int writesToSkip;
@@ -29,6 +30,7 @@ abstract class Shape {
 
     Shape(TypeCodec codec) {
         this.codec = codec;
+        this.id = codec.id();
         this.hasIdentity = codec.hasIdentity();
         this.declaration = new Out().u8(Tag.NEW_TYPE).bytes(codec.descriptor()).toBytes();
     }
@@ -39,12 +41,11 @@ abstract class Shape {
     /** Reads all that follows the value's type. {@code hash} is its identity hash code, or 0. */
     abstract Object read(DirectReader reader, int hash);
 
-    /** Passes over those bytes, if they are next. */
-    static boolean skip(In in, byte[] expected) {
-        int from = in.position();
-        boolean found = in.remaining() >= expected.length
-                && Arrays.equals(in.array(), from, from + expected.length, expected, 0, expected.length);
-        in.skip(found ? expected.length : 0);
+    /** Passes over the type's declaration, if that is next. */
+    final boolean skipDeclaration(In in) {
+        boolean found =
+                in.remaining() >= declaration.length && RawMemory.matches(in.array(), in.position(), declaration);
+        in.skip(found ? declaration.length : 0);
         return found;
     }
 

@@ -1,5 +1,8 @@
 package dev.weft.values.direct;
 
+import dev.weft.values.codec.Entering;
+import dev.weft.values.format.ValueException;
+import dev.weft.wire.Bytes;
 import dev.weft.values.codec.ArrayCodec;
 import dev.weft.values.codec.EnumCodec;
 import dev.weft.values.codec.TypeCodec;
@@ -40,6 +43,11 @@ final class Shapes {
      * @param fitsCalls false if a call must check its objects, or send their parts' hash codes
      */
     record OfClass(Class<?> type, @Nullable Shape shape, boolean isHashed, boolean fitsCalls) {}
+
+    private record Guess(long sample, TypeDescriptor type, @Nullable FieldsShape shape) {}
+
+    /** Threads race to fill it. */
+    private final @Nullable Guess[] guesses = new Guess[1 << PLACE_BITS];
 
     private final CodecRegistry codecs;
     private final ByClass values;
@@ -92,10 +100,54 @@ final class Shapes {
         return bodies.find(type).shape;
     }
 
+    /** Null unless a call may have an object of that class written by its own code. */
+    @Nullable
+    FlatCodec maybeFlatForCalls(Class<?> type) {
+        try {
+            OfClass known = type == String.class ? null : values.find(type);
+            return known != null && known.fitsCalls && known.shape instanceof FieldsShape shape && shape.isAlwaysItsFields()
+                    ? shape.flat()
+                    : null;
+        } catch (ValueException _) {
+            return null;
+        }
+    }
+
+    /**
+     * The shape that was last described as the next bytes begin and end, which follow {@link Tag#NEW_TYPE}. Whoever reads on must check
+     * the whole description. It moves the input anywhere.
+     */
+    @Nullable
+    FieldsShape guessDescribed(In in) {
+        int start = in.position();
+        int length = in.count();
+        int from = in.skip(length);
+        if (length < Long.BYTES) {
+            return null;
+        }
+        long sample = Bytes.i64(in.array(), from + length - Long.BYTES)
+                + 31 * Bytes.i64(in.array(), from + (length - Long.BYTES) / 2)
+                + length;
+        int place = (int) (sample * 0x9E3779B97F4A7C15L >>> (Long.SIZE - PLACE_BITS));
+        Guess guess = guesses[place];
+        if (guess == null || guess.sample != sample) {
+            in.rewind(start);
+            TypeDescriptor type = codecs.readDescriptor(in);
+            guess = new Guess(sample, type, maybeOf(type) instanceof FieldsShape shape ? shape : null);
+            guesses[place] = guess;
+        } else if (guess.shape != null) {
+            Entering.note(guess.type);
+        }
+        return guess.shape;
+    }
+
     /** Reads the description that follows {@link Tag#NEW_TYPE}. Null if the type needs the general walk. */
     @Nullable
     Shape maybeDescribed(In in) {
-        TypeDescriptor type = codecs.readDescriptor(in);
+        return maybeOf(codecs.readDescriptor(in));
+    }
+
+    private @Nullable Shape maybeOf(TypeDescriptor type) {
         Object known = type.shortCut();
         if (known == null) {
             known = Objects.<Object>requireNonNullElse(maybeReading(type), type);
@@ -140,10 +192,11 @@ final class Shapes {
     }
 
     private Shape shapeOf(TypeCodec codec) {
-        if (codec instanceof ObjectCodec object && ShapeGenerator.suits(object)) {
-            Shape shape = ShapeGenerator.generate(object, this);
-            shape.flat = FlatClass.maybeOf(object, this);
-            return shape;
+        if (codec instanceof ObjectCodec object && FieldsShape.suits(object)) {
+            return new FieldsShape(object, this);
+        }
+        if (codec instanceof CollectionCodec collections && collections.isFilledByAdding()) {
+            return new CollectionShape(collections);
         }
         return codec instanceof ArrayCodec array && array.width() > 0
                 ? new PrimitiveArrayShape(array)

@@ -1,5 +1,6 @@
 package dev.weft.values.format;
 
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +20,13 @@ public final class Scalars {
         } else if (value instanceof String text && text.length() < Tag.LONG_STRING) {
             Text.write(out.u8(Tag.STRING), text);
         } else if (value instanceof Integer number) {
-            out.u8(Tag.INT).i32(number);
+            int at = out.skip(1 + Integer.BYTES);
+            out.array()[at] = Tag.INT;
+            Bytes.setI32(out.array(), at + 1, number);
         } else if (value instanceof Long number) {
-            out.u8(Tag.LONG).i64(number);
+            int at = out.skip(1 + Long.BYTES);
+            out.array()[at] = Tag.LONG;
+            Bytes.setI64(out.array(), at + 1, number);
         } else if (value instanceof Boolean flag) {
             out.u8(flag ? Tag.TRUE : Tag.FALSE);
         } else {

@@ -1,5 +1,7 @@
 package dev.weft.values.format;
 
+import java.lang.invoke.VarHandle;
+import dev.weft.jdk.JdkField;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.nio.ByteBuffer;
@@ -8,10 +10,23 @@ import java.nio.charset.StandardCharsets;
 
 /** Strings in the format: a byte a character if all are Latin-1, else two. Unpaired surrogates survive. */
 public final class Text {
+    private static final VarHandle VALUE = JdkField.STRING_VALUE.handle();
+    private static final VarHandle CODER = JdkField.STRING_CODER.handle();
+    private static final byte LATIN_1 = 0;
+
     private Text() {}
 
     public static void write(Out out, String text) {
         int length = text.length();
+        if ((byte) CODER.get(text) == LATIN_1) {
+            out.varint((long) length << 1).raw((byte[]) VALUE.get(text), 0, length);
+        } else {
+            writeByChars(out, text, length);
+        }
+    }
+
+    /** A JVM may keep even a string of Latin-1 in two bytes a character. */
+    private static void writeByChars(Out out, String text, int length) {
         int start = out.size();
         out.varint((long) length << 1).reserve(length);
         byte[] bytes = out.array();

@@ -16,6 +16,11 @@ public interface ConstantFinder {
     @Nullable
     TypeCodec maybeCompared(Object value, boolean mayRefuse);
 
+    /** False only if {@link #maybeCompared} gives null for every value. */
+    default boolean mayHaveCompared() {
+        return true;
+    }
+
     /** Asked of an object that is not {@linkplain ObjectCodec#isOrdinary ordinary}. Gives {@code plain} unless it is a constant. */
     TypeCodec codecOf(Object value, ObjectCodec plain, @Nullable GraphNode holder);
 }

@@ -1,5 +1,6 @@
 package dev.weft.values.jdk;
 
+import java.util.Set;
 import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.ReadContext;
 import dev.weft.values.codec.TypeCodec;
@@ -30,6 +31,15 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("unchecked")
 public class CollectionCodec extends TypeCodec {
+    private static final Set<String> FILLED_BY_ADDING = Set.of(
+            "java.util.ArrayList",
+            "java.util.LinkedList",
+            "java.util.ArrayDeque",
+            "java.util.HashMap",
+            "java.util.HashSet",
+            "java.util.LinkedHashMap",
+            "java.util.LinkedHashSet");
+
     private final @Nullable Supplier<Object> empty;
     private final @Nullable FieldSlot first;
 
@@ -55,7 +65,7 @@ public class CollectionCodec extends TypeCodec {
     }
 
     /** How many parts come before the elements. */
-    int offset() {
+    public int offset() {
         return first == null ? 0 : 1;
     }
 
@@ -95,6 +105,9 @@ public class CollectionCodec extends TypeCodec {
     }
 
     final @Nullable Object[] partsOf(Object value) {
+        if (value instanceof ArrayList<?> list) {
+            return list.toArray(); // a test for a class is much quicker than those for interfaces below
+        }
         if (first == null && value instanceof Collection<?> elements) {
             return elementsOf(elements);
         }
@@ -143,6 +156,22 @@ public class CollectionCodec extends TypeCodec {
     @Override
     public void settle(GraphNode node) {
         addAll(node.value(), node.parts());
+    }
+
+    /** Whether {@link #fillNew} does all that {@link #fill} and {@link #settle} would. */
+    public final boolean isFilledByAdding() {
+        return FILLED_BY_ADDING.contains(layout().name());
+    }
+
+    /** Fills a collection that {@link #create} has just made. Returns whether it has all those elements or keys. */
+    public boolean fillNew(Object collection, @Nullable Object[] parts) {
+        addAll(collection, parts);
+        return hasAll(collection, parts);
+    }
+
+    final boolean hasAll(Object collection, @Nullable Object[] parts) {
+        int count = parts.length - offset();
+        return collection instanceof Map<?, ?> map ? map.size() == count / 2 : ((Collection<?>) collection).size() == count;
     }
 
     /** Replaces the collection's contents. */
@@ -194,17 +223,6 @@ public class CollectionCodec extends TypeCodec {
         return keys(node.value(), node.parts());
     }
 
-    public final boolean allKeysMatch(GraphNode node, Predicate<@Nullable Object> test) {
-        @Nullable Object[] parts = node.parts();
-        int stride = node.value() instanceof Map ? 2 : 1;
-        for (int i = offset(); i < parts.length; i += stride) {
-            if (!test.test(parts[i])) {
-                return false;
-            }
-        }
-        return true;
-    }
-
     /** The keys, or else the elements, among the parts of such a collection. */
     public final List<@Nullable Object> keys(Object collection, @Nullable Object[] parts) {
         List<@Nullable Object> keys = new ArrayList<>();
@@ -223,7 +241,7 @@ public class CollectionCodec extends TypeCodec {
                 return false;
             }
         }
-        return keys.size() == (node.parts().length - offset()) / stride;
+        return hasAll(node.value(), node.parts());
     }
 
     @Override

@@ -24,6 +24,9 @@ final class HashTables {
     private static final int TRAITS = TypeCodec.REFILLABLE | TypeCodec.SETTLES;
     private static final int DEFAULT_SIZE = 16;
 
+    /** Adding makes no bucket a tree before it has this many keys. */
+    private static final int FEWEST_IN_A_TREE = 8;
+
     private HashTables() {}
 
     static TypeCodec codec(String name) {
@@ -80,28 +83,42 @@ final class HashTables {
 
         @Override
         public void settle(GraphNode node) {
-            addKeys(node);
-            TreeBuckets.PLAIN.order(TABLE.get(isSet ? MAP.require(node.value()) : node.value()), () -> keys(node));
+            refill(node.value(), node.parts());
         }
 
-        private void addKeys(GraphNode node) {
-            if (isSet || node.parts().length == 0) {
-                super.settle(node);
+        @Override
+        public boolean fillNew(Object collection, @Nullable Object[] parts) {
+            refill(collection, parts);
+            return hasAll(collection, parts);
+        }
+
+        private void refill(Object collection, @Nullable Object[] parts) {
+            addKeys(collection, parts);
+            if (parts.length >= FEWEST_IN_A_TREE) {
+                TreeBuckets.PLAIN.order(
+                        TABLE.get(isSet ? MAP.require(collection) : collection), () -> keys(collection, parts));
+            }
+        }
+
+        private void addKeys(Object collection, @Nullable Object[] parts) {
+            if (isSet || parts.length <= 2) {
+                addAll(collection, parts);
                 return;
             }
             // merge and compute leave a table one entry over its threshold, where put would grow it.
-            var map = (Map<@Nullable Object, @Nullable Object>) node.value();
-            int last = node.parts().length - 2;
+            var map = (HashMap<@Nullable Object, @Nullable Object>) collection;
+            int last = parts.length - 2;
             map.clear();
             for (int i = 0; i < last; i += 2) {
-                map.put(node.parts()[i], node.parts()[i + 1]);
+                map.put(parts[i], parts[i + 1]);
             }
             long threshold = THRESHOLD.bits(map);
-            if (last > 0) {
+            boolean isFull = map.size() >= threshold;
+            if (isFull) {
                 THRESHOLD.setBits(map, threshold + 1);
             }
-            map.put(node.parts()[last], node.parts()[last + 1]);
-            if (last > 0 && THRESHOLD.bits(map) == threshold + 1) {
+            map.put(parts[last], parts[last + 1]);
+            if (isFull && THRESHOLD.bits(map) == threshold + 1) {
                 THRESHOLD.setBits(map, threshold);
             }
         }

@@ -1,5 +1,6 @@
 package dev.weft.values.reflect;
 
+import java.util.Arrays;
 import dev.weft.jdk.JdkAccess;
 import dev.weft.jdk.JdkMethod;
 import java.lang.invoke.MethodHandle;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * access. Nothing is checked here: callers answer for types and bounds, and most should use a {@link FieldSlot}.
  */
 public final class RawMemory {
+    /** In place of a width: one byte, of which only the lowest bit counts. */
+    static final int BOOLEAN = 0;
+
     private static final Object UNSAFE = Objects.requireNonNull(JdkMethod.GET_UNSAFE.call());
     private static final MethodHandle GET_REFERENCE = bound(JdkMethod.GET_REFERENCE);
     private static final MethodHandle PUT_REFERENCE = bound(JdkMethod.PUT_REFERENCE);
@@ -31,9 +35,14 @@ public final class RawMemory {
     private static final MethodHandle SWAP_REFERENCE = bound(JdkMethod.SWAP_REFERENCE);
     private static final MethodHandle COPY = bound(JdkMethod.COPY);
     private static final MethodHandle ALLOCATE = bound(JdkMethod.ALLOCATE);
+    private static final MethodHandle NEW_ALLOCATOR =
+            JdkMethod.NEW_ALLOCATOR.handle().bindTo(JdkAccess.LOOKUP);
+    private static final MethodHandle ALLOCATE_WITH = JdkMethod.ALLOCATE_WITH.handle();
     private static final MethodHandle FIELD_OFFSET = bound(JdkMethod.FIELD_OFFSET);
     private static final MethodHandle ARRAY_OFFSET = bound(JdkMethod.ARRAY_OFFSET);
     private static final MethodHandle ARRAY_SCALE = bound(JdkMethod.ARRAY_SCALE);
+
+    private static final long FIRST_BYTE = firstElement(byte[].class);
 
     static {
         if (ByteOrder.nativeOrder() != ByteOrder.LITTLE_ENDIAN) {
@@ -83,6 +92,110 @@ public final class RawMemory {
         }
     }
 
+    /** What {@link #blankFrom} needs to make objects of that class. */
+    public static Object mouldOf(Class<?> type) {
+        SupertypesFirst.prepare(type);
+        try {
+            return (MethodHandle) NEW_ALLOCATOR.invoke(type, Object.class.getConstructor());
+        } catch (Throwable e) {
+            throw JdkAccess.unchecked(e);
+        }
+    }
+
+    /** As {@link #blank}, which on a crowded machine is a call into the JVM; see {@code conf/crowded.options}. No constructor runs. */
+    public static Object blankFrom(Object mould) {
+        try {
+            return (Object) ALLOCATE_WITH.invokeExact(mould);
+        } catch (Throwable e) {
+            throw JdkAccess.unchecked(e);
+        }
+    }
+
+    /** Whether the bytes from that place on begin with those of the other array, which must fit. The JDK's way suits long runs. */
+    public static boolean matches(byte[] bytes, int from, byte[] expected) {
+        int length = expected.length;
+        long shift = Objects.checkFromIndexSize(from, length, bytes.length);
+        if (length < Long.BYTES) {
+            int at = 0;
+            while (at < length && bytes[from + at] == expected[at]) {
+                at++;
+            }
+            return at == length;
+        }
+        long last = FIRST_BYTE + length - Long.BYTES;
+        long differences = get64(bytes, last + shift) ^ get64(expected, last);
+        for (long at = FIRST_BYTE; at < last; at += Long.BYTES) {
+            differences |= get64(bytes, at + shift) ^ get64(expected, at);
+        }
+        return differences == 0;
+    }
+
+    // Numbers of so many bits, with their signs extended. Each method is small enough to be inlined anywhere.
+
+    public static long get64(Object owner, long offset) {
+        try {
+            return (long) GET_LONG.invoke(owner, offset);
+        } catch (Throwable e) {
+            throw JdkAccess.unchecked(e);
+        }
+    }
+
+    public static void put64(Object owner, long offset, long bits) {
+        try {
+            PUT_LONG.invoke(owner, offset, bits);
+        } catch (Throwable e) {
+            throw JdkAccess.unchecked(e);
+        }
+    }
+
+    public static long get32(Object owner, long offset) {
+        try {
+            return (int) GET_INT.invoke(owner, offset);
+        } catch (Throwable e) {
+            throw JdkAccess.unchecked(e);
+        }
+    }
+
+    public static void put32(Object owner, long offset, long bits) {
+        try {
+            PUT_INT.invoke(owner, offset, (int) bits);
+        } catch (Throwable e) {
+            throw JdkAccess.unchecked(e);
+        }
+    }
+
+    public static long get16(Object owner, long offset) {
+        try {
+            return (short) GET_SHORT.invoke(owner, offset);
+        } catch (Throwable e) {
+            throw JdkAccess.unchecked(e);
+        }
+    }
+
+    public static void put16(Object owner, long offset, long bits) {
+        try {
+            PUT_SHORT.invoke(owner, offset, (short) bits);
+        } catch (Throwable e) {
+            throw JdkAccess.unchecked(e);
+        }
+    }
+
+    public static long get8(Object owner, long offset) {
+        try {
+            return (byte) GET_BYTE.invoke(owner, offset);
+        } catch (Throwable e) {
+            throw JdkAccess.unchecked(e);
+        }
+    }
+
+    public static void put8(Object owner, long offset, long bits) {
+        try {
+            PUT_BYTE.invoke(owner, offset, (byte) bits);
+        } catch (Throwable e) {
+            throw JdkAccess.unchecked(e);
+        }
+    }
+
     public static @Nullable Object getReference(Object owner, long offset) {
         try {
             return (Object) GET_REFERENCE.invoke(owner, offset);
@@ -101,46 +214,37 @@ public final class RawMemory {
 
     /** A number of that many bytes, with its sign extended. */
     public static long getBits(Object owner, long offset, int width) {
-        try {
-            return switch (width) {
-                case Long.BYTES -> (long) GET_LONG.invoke(owner, offset);
-                case Integer.BYTES -> (int) GET_INT.invoke(owner, offset);
-                case Short.BYTES -> (short) GET_SHORT.invoke(owner, offset);
-                default -> (byte) GET_BYTE.invoke(owner, offset);
-            };
-        } catch (Throwable e) {
-            throw JdkAccess.unchecked(e);
-        }
+        return switch (width) {
+            case Long.BYTES -> get64(owner, offset);
+            case Integer.BYTES -> get32(owner, offset);
+            case Short.BYTES -> get16(owner, offset);
+            default -> get8(owner, offset);
+        };
     }
 
     /** Brings the object into the processor's cache, if the caller uses the result. That is a byte of its header, and means nothing. */
     public static int touch(Object object) {
-        try {
-            return (byte) GET_BYTE.invoke(object, 0L);
-        } catch (Throwable e) {
-            throw JdkAccess.unchecked(e);
-        }
+        return (int) get8(object, 0);
     }
 
     public static void putBits(Object owner, long offset, int width, long bits) {
-        try {
-            switch (width) {
-                case Long.BYTES -> {
-                    PUT_LONG.invoke(owner, offset, bits);
-                }
-                case Integer.BYTES -> {
-                    PUT_INT.invoke(owner, offset, (int) bits);
-                }
-                case Short.BYTES -> {
-                    PUT_SHORT.invoke(owner, offset, (short) bits);
-                }
-                default -> {
-                    PUT_BYTE.invoke(owner, offset, (byte) bits);
-                }
-            }
-        } catch (Throwable e) {
-            throw JdkAccess.unchecked(e);
+        switch (width) {
+            case Long.BYTES -> put64(owner, offset, bits);
+            case Integer.BYTES -> put32(owner, offset, bits);
+            case Short.BYTES -> put16(owner, offset, bits);
+            default -> put8(owner, offset, bits);
         }
+    }
+
+    /** Copies a number of that many bytes, or a {@link #BOOLEAN}. Returns how many bytes that took. */
+    static int move(Object from, long fromOffset, Object to, long toOffset, int width) {
+        switch (width) {
+            case Long.BYTES -> put64(to, toOffset, get64(from, fromOffset));
+            case Integer.BYTES -> put32(to, toOffset, get32(from, fromOffset));
+            case Short.BYTES -> put16(to, toOffset, get16(from, fromOffset));
+            default -> put8(to, toOffset, get8(from, fromOffset) & (width == BOOLEAN ? 1 : -1));
+        }
+        return Math.max(1, width);
     }
 
     public static boolean compareAndSetLong(Object owner, long offset, long expected, long value) {

@@ -1,5 +1,6 @@
 package dev.weft.values.registry;
 
+import dev.weft.values.reflect.RawMemory;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.ValueException;
@@ -120,7 +121,7 @@ public final class TypeDescriptor {
         TypeDescriptor find(byte[] bytes, int from, int length) {
             int place = place(bytes, from, length);
             TypeDescriptor found = recent[place];
-            if (found == null || !Arrays.equals(found.bytes, 0, found.bytes.length, bytes, from, from + length)) {
+            if (found == null || found.bytes.length != length || !RawMemory.matches(bytes, from, found.bytes)) {
                 if (all.size() > MAX_SIZE) {
                     all.clear();
                 }

@@ -1,5 +1,7 @@
 package dev.weft.values.revision;
 
+import dev.weft.model.Draft;
+import dev.weft.RefusedError;
 import dev.weft.values.direct.DirectCodec;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.graph.GraphCodec;
@@ -52,6 +54,28 @@ public final class StateSaver {
                             .refusal("cannot save " + body.getClass().getName());
                 }
             }
+        }
+    }
+
+    /** See {@code Values.maybeDraft}. Most states keep their length, and are then written straight into their own array. */
+    public @Nullable Draft maybeDraft(Object body, byte[] last) {
+        if (last.length >= LEAST_BYTES) {
+            return null;
+        }
+        Out out = new Out(last.length);
+        try {
+            ObjectTable table = direct.writeState(out, body);
+            return table == null ? null : new DirectDraft(tables, body, out.finish(), table);
+        } catch (RefusedError | RuntimeException _) {
+            return null; // it may have met a collection in mid-change; a save says what is wrong, if anything is
+        }
+    }
+
+    @SuppressWarnings("ArrayRecordComponent") // never compared
+    private record DirectDraft(ObjectTables tables, Object body, byte[] state, ObjectTable table) implements Draft {
+        @Override
+        public void adopt() {
+            tables.putTable(body, state, table);
         }
     }
 

@@ -1,0 +1,75 @@
+package dev.weft.values.direct;
+
+import dev.weft.values.format.Scalars;
+import dev.weft.values.format.Tag;
+import dev.weft.values.object.ObjectCodec;
+import dev.weft.values.reflect.FieldSlot;
+import dev.weft.wire.Out;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bytes of a {@linkplain FlatCodec flat} object that is alone in its graph. They are runs of known length, with one field between
+ * each two whose length varies: a scalar, or an array's length and elements.
+ *
+ * @param runs one more than there are references
+ */
+record FlatLayout(List<Run> runs, List<FieldSlot> references) {
+    /** With {@link FlatCodec}'s limit on arrays, these keep an object far below the limits on size, and its code small. */
+    private static final int MOST_REFERENCES = 16;
+
+    private static final int MOST_RUN_BYTES = 2048;
+
+    /** Bytes that never change, then those of some numbers, and then more that never change. */
+    @SuppressWarnings("ArrayRecordComponent") // never compared
+    record Run(byte[] before, List<FieldSlot> numbers, byte[] after) {
+        int length() {
+            return before.length + widthOf(numbers) + after.length;
+        }
+    }
+
+    /** For a class that {@link FieldsShape#suits}. Null unless it is flat. */
+    static @Nullable FlatLayout maybeOf(ObjectCodec codec, byte[] declaration, Shapes shapes) {
+        List<FieldSlot> references = List.of(codec.references());
+        if (references.size() > MOST_REFERENCES || !references.stream().allMatch(FlatLayout::isFlat)) {
+            return null;
+        }
+        List<FieldSlot> numbers = List.of(codec.primitives());
+        byte[] before = new Out()
+                .raw(declaration, 0, declaration.length)
+                .varint(widthOf(numbers))
+                .toBytes();
+        Out after = new Out().varint(references.size());
+        List<Class<?>> declared = new ArrayList<>(List.of(codec.type()));
+        List<Run> runs = new ArrayList<>();
+        for (FieldSlot slot : references) {
+            Class<?> type = slot.field().getType();
+            if (declared.contains(type)) {
+                after.varint((long) Tag.FIRST_TYPE + declared.indexOf(type));
+            } else if (type.isArray()) {
+                byte[] ofArray = Objects.requireNonNull(shapes.of(type).shape()).declaration;
+                after.raw(ofArray, 0, ofArray.length);
+                declared.add(type);
+            }
+            runs.add(new Run(before, numbers, after.toBytes()));
+            before = new byte[0];
+            numbers = List.of();
+            after = type.isArray() ? new Out().varint(0) : new Out(); // an array ends with its count of parts
+        }
+        runs.add(new Run(before, numbers, after.toBytes()));
+        return runs.getFirst().length() > MOST_RUN_BYTES ? null : new FlatLayout(runs, references);
+    }
+
+    /** A boolean's byte may be damaged, so an array of those cannot simply be copied. */
+    private static boolean isFlat(FieldSlot slot) {
+        Class<?> type = slot.field().getType();
+        return type.isArray() ? type.componentType().isPrimitive() && type != boolean[].class : Scalars.isScalarType(type);
+    }
+
+    private static int widthOf(List<FieldSlot> numbers) {
+        return numbers.stream().mapToInt(slot -> slot.primitive().width()).sum();
+    }
+}

@@ -8,7 +8,7 @@ import array, bisect, collections, functools, pathlib, re, statistics, sys
 # A piece lasts from a call of one of these methods until that returns, or its thread parks.
 PIECES = [(r'Visits\.run(Job)?$', 'job'), (r'Arrivals\.called$', 'a call arrives'), (r'Arrivals\.returned$', 'a return arrives')]
 # A job is named for the application's class that it runs first, and for each of these that it runs.
-TRAITS = [(r'Visits\.rewind', 'goes on'), (r'BodyMaker\.(make|load|reload)', 'loads'), (r'ShardWriter|Saves\.Write', 'writes')]
+TRAITS = [(r'Visits\.rewind', 'goes on'), (r'BodyMaker\.(make|load|reload|maybeLoadAhead)', 'loads'), (r'ShardWriter|Saves\.Write', 'writes')]
 # The first that fits a method is its layer.
 LAYERS = [
     ('store', r'store\.'),

@@ -35,7 +35,7 @@ class JdkNamesTest {
     private static final String MAY_LOOK_UP = """
             JdkMethods Levels LineHooks LogContext Places
             AppClasses AppLambdas Attention CallbackTypes CallSites Catalog Classes CompleterPatch ConstructorAnalysis Death DefaultArguments DefaultsStubs ExposedMethod FieldHandles Gateway GoneNames Guard
-            GuardedThreads IdentitySites IndirectCalls Initialisers JdkSuperclass KnownClasses Loggers LookupSubstitutes LoopLock OwnJackson PossibleReads Program
+            GuardedThreads IdentitySites IndirectCalls Initialisers JdkMethods JdkSuperclass KnownClasses Loggers LookupSubstitutes LoopLock OwnJackson PossibleReads Program
             ProtocolClasses RefusedClasses RunningVersion ScalaEnums SerialHooks FlatGenerator SharedClasses SharedType SocketPatch Staging
             SupertypesFirst Suspensions Task TimerOwner UninterruptibleWaits WarmUp""";
 

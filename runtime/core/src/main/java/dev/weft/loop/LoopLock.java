@@ -1,10 +1,10 @@
 package dev.weft.loop;
 
-import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.concurrent.locks.LockSupport;
 
 /**

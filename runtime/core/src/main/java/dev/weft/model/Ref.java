@@ -71,7 +71,11 @@ public final class Ref implements Writable {
     /** In bytes. */
     public int typeLength() {
         int known = typeLength;
-        return known != 0 ? known : (typeLength = Bytes.indexOf(bytes, 0, 0));
+        if (known == 0) {
+            known = Bytes.indexOf(bytes, 0, 0);
+            typeLength = known;
+        }
+        return known;
     }
 
     public String key() {
@@ -118,7 +122,7 @@ public final class Ref implements Writable {
         }
         long tail = 0;
         if (to >= Long.BYTES) {
-            tail = Long.reverseBytes(Bytes.i64(bytes, to - Long.BYTES)) & ~(-1L << (to - at) * Byte.SIZE);
+            tail = Long.reverseBytes(Bytes.i64(bytes, to - Long.BYTES)) & ~(-1L << ((to - at) * Byte.SIZE));
         } else {
             for (; at < to; at++) {
                 tail = tail << 8 | (bytes[at] & 0xFF);

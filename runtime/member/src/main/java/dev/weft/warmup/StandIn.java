@@ -1,8 +1,8 @@
 package dev.weft.warmup;
 
-import dev.weft.model.Draft;
 import dev.weft.ThreadFailedError;
 import dev.weft.inspect.MethodName;
+import dev.weft.model.Draft;
 import dev.weft.model.Ref;
 import dev.weft.model.Replaced;
 import dev.weft.model.StateDiff;

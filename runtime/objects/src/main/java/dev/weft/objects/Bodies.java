@@ -1,6 +1,5 @@
 package dev.weft.objects;
 
-import org.jspecify.annotations.Nullable;
 import dev.weft.OnLoad;
 import dev.weft.RefusedError;
 import dev.weft.model.Ref;
@@ -15,6 +14,7 @@ import dev.weft.spi.SharedClasses;
 import dev.weft.thread.api.Lifecycle;
 import dev.weft.thread.base.Retention;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import dev.weft.values.Values;
@@ -29,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Makes and loads bodies, and lets go of them. It runs on the object's owner. */
 final class Bodies implements Lifecycle {
@@ -138,6 +139,11 @@ final class Bodies implements Lifecycle {
             throw SharedClasses.rethrow(isSignalled.getAsBoolean() && e.getCause() != null ? e.getCause() : e);
         }
         identity.deferredOrders = orders.isEmpty() ? null : orders;
+    }
+
+    @Override
+    public boolean keepPlain(Object body, ResidentObject resident) {
+        return Identity.require(body).keepPlain(resident);
     }
 
     @Override

@@ -1,10 +1,5 @@
 package dev.weft.objects;
 
-import dev.weft.values.reflect.RawMemory;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
 import dev.weft.model.Ref;
@@ -22,12 +17,16 @@ import dev.weft.values.codec.KeyUse;
 import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.jdk.Loggers;
 import dev.weft.values.naming.FormerNames;
+import dev.weft.values.reflect.RawMemory;
 import dev.weft.values.registry.CapturedCopies;
 import dev.weft.wire.Bytes;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
 import java.util.IdentityHashMap;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -70,7 +69,7 @@ final class Catalog implements Values.References {
         long sample = length < Long.BYTES
                 ? Ref.hash(bytes, 0, length)
                 : Bytes.i64(bytes, length - Long.BYTES) + 31 * Bytes.i64(bytes, (length - Long.BYTES) / 2);
-        int place = (int) ((sample + length) * 0x9E3779B97F4A7C15L >>> (Long.SIZE - RECENT_BITS));
+        int place = (int) (((sample + length) * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - RECENT_BITS));
         SharedType type = (SharedType) RECENT.getAcquire(recent, place);
         return type != null && type.prefix.length == length + 1 && RawMemory.matches(bytes, 0, type.prefix)
                 ? type

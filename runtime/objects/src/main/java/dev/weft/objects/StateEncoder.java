@@ -1,7 +1,7 @@
 package dev.weft.objects;
 
-import dev.weft.model.Draft;
 import dev.weft.inspect.Metric;
+import dev.weft.model.Draft;
 import dev.weft.model.StateDiff;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.Identity;

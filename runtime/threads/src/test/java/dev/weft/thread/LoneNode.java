@@ -1,7 +1,5 @@
 package dev.weft.thread;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import dev.weft.model.Draft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.link.Links;
@@ -12,6 +10,7 @@ import dev.weft.membership.Membership;
 import dev.weft.membership.Restoration;
 import dev.weft.membership.Timing;
 import dev.weft.membership.View;
+import dev.weft.model.Draft;
 import dev.weft.model.Horizon;
 import dev.weft.model.Records;
 import dev.weft.model.Ref;
@@ -61,6 +60,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -114,6 +114,7 @@ final class LoneNode implements AutoCloseable {
 
     volatile Runnable afterDrafting = () -> {};
     final AtomicInteger saves = new AtomicInteger();
+    volatile boolean isPlain;
     volatile boolean restoreFails;
     volatile boolean isSynchronized;
     volatile boolean leased = true;
@@ -388,6 +389,7 @@ final class LoneNode implements AutoCloseable {
                 }
                 yield Replaced.NOTHING;
             }
+            case "keepPlain" -> isPlain;
             case "isSynchronized" -> isSynchronized;
             case "failure" -> throw new AssertionError(arguments[0]);
             default -> false;

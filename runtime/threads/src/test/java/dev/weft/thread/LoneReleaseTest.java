@@ -1,6 +1,5 @@
 package dev.weft.thread;
 
-import dev.weft.thread.state.ResidentObject;
 import static dev.weft.thread.LoneNode.COUNTER;
 import static dev.weft.thread.LoneNode.ended;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import dev.weft.thread.LoneNode.Counter;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameReports;
 import dev.weft.thread.state.Outcome;
+import dev.weft.thread.state.ResidentObject;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;

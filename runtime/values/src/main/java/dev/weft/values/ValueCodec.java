@@ -1,7 +1,7 @@
 package dev.weft.values;
 
-import dev.weft.model.Draft;
 import dev.weft.RefusedError;
+import dev.weft.model.Draft;
 import dev.weft.model.Replaced;
 import dev.weft.model.StateDiff;
 import dev.weft.values.constant.NamedConstants;

@@ -1,8 +1,8 @@
 package dev.weft.values;
 
-import dev.weft.RefusedError;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.RefusedError;
 import dev.weft.model.Draft;
 import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.reflect.RawMemory;

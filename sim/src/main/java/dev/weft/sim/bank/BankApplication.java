@@ -1,7 +1,7 @@
 package dev.weft.sim.bank;
 
-import dev.weft.model.Draft;
 import dev.weft.RefusedError;
+import dev.weft.model.Draft;
 import dev.weft.model.Ref;
 import dev.weft.model.Replaced;
 import dev.weft.model.StateDiff;

@@ -1,8 +1,7 @@
 package dev.weft.sim.load;
 
-import dev.weft.wire.Bytes;
-import dev.weft.model.Draft;
 import dev.weft.ThreadFailedError;
+import dev.weft.model.Draft;
 import dev.weft.model.Ref;
 import dev.weft.model.Replaced;
 import dev.weft.model.StateDiff;
@@ -15,6 +14,7 @@ import dev.weft.thread.api.Undoing;
 import dev.weft.thread.base.Retention;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.Arrays;

@@ -6,6 +6,8 @@ import dev.weft.model.ThreadId;
 import dev.weft.spi.SharedClasses;
 import dev.weft.thread.base.Retention;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FrameReports;
+import dev.weft.thread.state.ResidentObject;
 import dev.weft.values.codec.DeferredOrders;
 import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.object.Reachable;
@@ -83,7 +85,6 @@ public final class Identity {
     /** Some frame in this body. Threads race to set it, and each trusts it only if it is running there itself. */
     private @Nullable Frame cached;
 
-
     /** The thread that is loading this body, if it may run its methods meanwhile. It does so as on a plain object. */
     private @Nullable Thread loader;
 
@@ -124,6 +125,9 @@ public final class Identity {
     /** Null unless it is a body that is plain. Once it is null in a body, it stays so. */
     private volatile @Nullable Admission admission;
 
+    /** The object that relies on this body's being plain. Set under the loop lock. */
+    private @Nullable ResidentObject plainIn;
+
     public Identity(SharedType type, Ref ref) {
         this.type = type;
         this.ref = ref;
@@ -144,8 +148,18 @@ public final class Identity {
         admission = Admission.maybeOf(type.type);
     }
 
+    /** The body is finished, and no other thread has been in it. Returns whether it is plain. */
+    public boolean keepPlain(ResidentObject resident) {
+        plainIn = resident;
+        return isPlain();
+    }
+
     /** Code that is not proved is about to run in it. Other threads may be in it, and have so far kept to the rules. */
     void endPlain() {
+        ResidentObject resident = plainIn;
+        if (resident != null && resident.body() == body && resident.isPlain()) {
+            FrameReports.endingPlain(resident);
+        }
         admission = null;
     }
 

@@ -1,12 +1,13 @@
 package dev.weft.thread.api;
 
-import org.jspecify.annotations.Nullable;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Retention;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ResidentObject;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Makes and loads bodies, and lets go of them. A part of the {@link Application}. */
 public interface Lifecycle {
@@ -36,6 +37,14 @@ public interface Lifecycle {
     /** The same as {@link #load}, for a load that another load has caused. It leaves calls on its own sorted keys to its first ordinary call. */
     default Object loadAsKey(Ref ref, byte[] state, Consumer<Object> bind) {
         return load(ref, state, bind);
+    }
+
+    /**
+     * The body is finished. If it is plain, this returns true, and {@code FrameReports.endingPlain} comes before it stops being so.
+     * Runs under the lock.
+     */
+    default boolean keepPlain(Object body, ResidentObject resident) {
+        return false;
     }
 
     /** False only if constructing or loading the object cannot lead to its monitor. */

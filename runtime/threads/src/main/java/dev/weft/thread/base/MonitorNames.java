@@ -61,7 +61,8 @@ public final class MonitorNames {
         long word = (long) bytes.length << 56;
         int left = bytes.length % Long.BYTES;
         if (bytes.length >= Long.BYTES) {
-            return word | Bytes.i64(bytes, bytes.length - Long.BYTES) >>> Byte.SIZE >>> (Long.BYTES - 1 - left) * Byte.SIZE;
+            return word
+                    | (left == 0 ? 0 : Bytes.i64(bytes, bytes.length - Long.BYTES) >>> (Long.SIZE - left * Byte.SIZE));
         }
         for (int at = 0; at < left; at++) {
             word |= (bytes[at] & 0xFFL) << (at * Byte.SIZE);

@@ -93,10 +93,20 @@ public final class BodyMaker {
                 if (body == null || segment.death() != null) {
                     giveUp(segment, resident);
                 } else {
-                    resident.setBody(body);
+                    finish(resident, body);
                 }
                 resident.endMaking();
             }
+        }
+    }
+
+    /** Under the lock, before the making ends. A thread that was let in might be ending the body's plainness unseen. */
+    void finish(ResidentObject resident, Object body) {
+        resident.setBody(body);
+        if (!resident.entrants().hasLetIn()
+                && resident.frames.first() == null
+                && app.lifecycle().keepPlain(body, resident)) {
+            resident.beginPlain();
         }
     }
 

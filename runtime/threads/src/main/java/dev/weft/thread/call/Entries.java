@@ -163,7 +163,7 @@ public final class Entries {
             resident.beginMaking(
                     segment, resident.exists() ? ResidentBody.Making.LOADING : ResidentBody.Making.CONSTRUCTING);
             if (loaded != null && loadedState == resident.state() && resident.exists() && resident.kept() == null) {
-                resident.setBody(loaded);
+                bodies.finish(resident, loaded);
                 resident.endMaking();
             } else {
                 makesBody = true;

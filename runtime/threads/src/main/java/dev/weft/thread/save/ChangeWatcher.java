@@ -53,6 +53,56 @@ public final class ChangeWatcher implements FrameReports.Observer {
         }
     }
 
+    /** The calls that are in the object have only read, so their watch begins with no save. */
+    @Override
+    public void endingPlain(ThreadSegment segment, ResidentObject resident) {
+        try (var _ = loop.lock()) {
+            if (resident.holder() == null || (resident.holder() == segment && resident.frames.areAllOf(segment))) {
+                resident.endPlain(); // the next holder finds the calls' marks
+                return;
+            }
+        }
+        if (segment.snapshots() == 0) {
+            whileStopped(segment, resident, Snapshots::freeze, () -> {
+                List<Frame> calls;
+                try (var _ = loop.lock()) {
+                    calls = resident.frames.unsettled();
+                    calls.removeIf(frame -> !frame.onlyReads());
+                    resident.endPlain();
+                }
+                watchCalls(app, resident, calls);
+            });
+        }
+    }
+
+    /** For the saver, while the object is frozen: these calls have no unsaved change. Those that run beside a holder are watched from now on. */
+    static void watchCalls(Application app, ResidentObject resident, List<Frame> calls) {
+        SharedHold hold;
+        List<Frame> present;
+        try (var _ = Objects.requireNonNull(resident.saver()).loop().lock()) {
+            hold = resident.shareHold();
+            present = hold == null
+                    ? List.of()
+                    : calls.stream().filter(resident.frames::contains).toList();
+            for (Frame frame : present) {
+                if (!frame.isPaused()
+                        && !frame.isSetAside()
+                        && frame == frame.segment.frame()
+                        && frame.touched() != 0) {
+                    FrameSaves.setUnsaved(frame, false);
+                    FrameSaves.watch(frame);
+                }
+            }
+        }
+        for (Frame frame : present) {
+            ChangeLog log = frame.saves().log();
+            if (hold != null && log != null && frame.reachable() != 0 && !frame.isInHold()) {
+                startWatchingHolder(resident, hold);
+                takeBaseline(app, frame, log, hold, frame.reachable());
+            }
+        }
+    }
+
     @Override
     public void reaching(Frame frame, long fields) {
         ChangeLog log = frame.segment.snapshots() > 0 ? null : logOf(frame);
@@ -263,18 +313,26 @@ public final class ChangeWatcher implements FrameReports.Observer {
     /** Runs the action as the object's saver, unless the hold has ended or the state cannot be looked at. */
     private static void whileStopped(
             Frame frame, SharedHold hold, BiConsumer<ThreadSegment, ResidentObject> freeze, Runnable action) {
-        ThreadSegment segment = frame.segment;
         ResidentObject resident = frame.resident;
-        if (segment.death() != null || !resident.maySave(frame)) {
-            return;
+        if (frame.segment.death() == null && resident.maySave(frame)) {
+            whileStopped(frame.segment, resident, freeze, () -> {
+                if (hold == resident.sharedHold() && !ContainerUpdates.anyLocksItsContainer(resident)) {
+                    action.run();
+                }
+            });
         }
+    }
+
+    private static void whileStopped(
+            ThreadSegment segment,
+            ResidentObject resident,
+            BiConsumer<ThreadSegment, ResidentObject> freeze,
+            Runnable action) {
         try {
             segment.await(() -> Snapshots.claim(segment, resident));
             try {
                 freeze.accept(segment, resident);
-                if (hold == resident.sharedHold() && !ContainerUpdates.anyLocksItsContainer(resident)) {
-                    action.run();
-                }
+                action.run();
             } finally {
                 Snapshots.finish(resident);
             }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a thread can change the body only while it is active in the object or is its saver, and it ends either under the
  * lock with a {@linkplain ResidentObject#stirs stir}. So if there is no such thread at the check, and has been no stir since before the
- * encoding, the draft is what a saver would have encoded.
+ * encoding, the draft is what a saver would have encoded. In a plain object the others only read, and so do not count.
  */
 final class LoneRelease implements BooleanSupplier {
     private final ThreadSegment holder;
@@ -31,7 +31,8 @@ final class LoneRelease implements BooleanSupplier {
 
     private boolean isSaved;
 
-    private LoneRelease(Saves saves, ThreadSegment holder, ResidentObject resident, int stirs, Draft draft, byte[] last) {
+    private LoneRelease(
+            Saves saves, ThreadSegment holder, ResidentObject resident, int stirs, Draft draft, byte[] last) {
         this.holder = holder;
         this.resident = resident;
         this.stirs = stirs;
@@ -66,7 +67,7 @@ final class LoneRelease implements BooleanSupplier {
         ThreadSegment active = resident.frames.active();
         Frame frame = holder.frame();
         return resident.holder() == holder
-                && (active == null || (active == holder && holder.nextActive() == null))
+                && (resident.isPlain() || active == null || (active == holder && holder.nextActive() == null))
                 && resident.hasOnlyItsHold()
                 && !holder.isInsideLoad()
                 && (frame == null || frame.hasOnlyMarks());

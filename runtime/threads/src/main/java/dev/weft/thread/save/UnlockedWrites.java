@@ -47,6 +47,18 @@ public final class UnlockedWrites {
         this.meters = meters;
     }
 
+    /** Whether the object is plain and no call has failed in it. No hook here then has anything to save or to watch. */
+    private boolean hasNoCalls(ResidentObject resident) {
+        return resident.isPlain()
+                && resident.laterChanges() == null
+                && !resident.frames.anyWatchedOrUnsaved()
+                && !restorer.deadWrites.mayBeIn(resident);
+    }
+
+    private boolean needsNoHooks(Frame frame) {
+        return frame.isOrdinary() && hasNoCalls(frame.resident);
+    }
+
     /** The frame begins, or goes on after a pause or a release. */
     public void entered(Frame frame) {
         ResidentObject resident = frame.resident;
@@ -68,7 +80,10 @@ public final class UnlockedWrites {
 
     /** The segment has taken the monitor, and has run no code under it yet. */
     public void holding(ThreadSegment holder, ResidentObject resident) {
-        if (mayHaveCalls(holder, resident) && hasOtherCalls(holder, resident) && resident.maySave(holder)) {
+        if (!mayHaveCalls(holder, resident)) {
+            return;
+        }
+        if (hasOtherCalls(holder, resident) && resident.maySave(holder)) {
             try {
                 saves.save(holder, resident, new BeforeHold());
             } catch (RefusedError | RuntimeException e) {
@@ -82,7 +97,7 @@ public final class UnlockedWrites {
         ThreadSegment first = resident.frames.active();
         return resident.frames.unsavedFrames() > 0
                 || restorer.deadWrites.mayBeIn(resident)
-                || (first != null && (first != holder || holder.nextActive() != null));
+                || (first != null && (first != holder || holder.nextActive() != null) && !hasNoCalls(resident));
     }
 
     private boolean hasOtherCalls(ThreadSegment holder, ResidentObject resident) {
@@ -129,30 +144,10 @@ public final class UnlockedWrites {
                         .filter(frame -> isCall(frame, holder))
                         .toList();
             }
-            SharedHold hold;
             boolean changed = calls.stream().anyMatch(UnlockedWrites::mayHaveChanges);
             byte[] state = changed ? saves.whole(holder, resident) : Objects.requireNonNull(resident.state());
-            try (var _ = local.loop.lock()) {
-                calls = calls.stream().filter(resident.frames::contains).toList();
-                resident.frames.cover(changed ? calls : List.of());
-                for (Frame frame : calls) {
-                    if (!frame.isPaused()
-                            && !frame.isSetAside()
-                            && frame == frame.segment.frame()
-                            && frame.touched() != 0) {
-                        FrameSaves.setUnsaved(frame, false);
-                        FrameSaves.watch(frame);
-                    }
-                }
-                hold = resident.shareHold();
-            }
-            for (Frame frame : calls) {
-                ChangeLog log = frame.saves().log();
-                if (hold != null && log != null && frame.reachable() != 0 && !frame.isInHold()) {
-                    ChangeWatcher.startWatchingHolder(resident, hold);
-                    ChangeWatcher.takeBaseline(app, frame, log, hold, frame.reachable());
-                }
-            }
+            cover(resident, changed ? calls : List.of());
+            ChangeWatcher.watchCalls(app, resident, calls);
             return state;
         }
 
@@ -163,7 +158,12 @@ public final class UnlockedWrites {
     /** The thread is about to use another object. That is no release, but a failure there must not undo a write. */
     public void calling(ThreadSegment segment) {
         Frame frame = segment.frame();
-        if (frame != null && !frame.isPaused()) {
+        if (frame == null || frame.isPaused()) {
+            return;
+        }
+        if (needsNoHooks(frame)) {
+            frame.pause();
+        } else {
             kept.saveIfSeenBy(frame);
             saveSignalled(frame);
             saveIfStranger(frame);
@@ -271,6 +271,9 @@ public final class UnlockedWrites {
     }
 
     public void returning(Frame frame) {
+        if (needsNoHooks(frame)) {
+            return;
+        }
         kept.saveIfSeenBy(frame);
         if (frame.tasks().hasForked()) {
             try (var _ = local.loop.lock()) {

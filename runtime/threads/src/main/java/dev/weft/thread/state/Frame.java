@@ -99,6 +99,26 @@ public final class Frame extends FrameStack {
         return failure == null ? FrameFailure.NONE : failure;
     }
 
+    /** Whether it has none of the parts, as nearly every call. */
+    public boolean isOrdinary() {
+        return saves == null && updates == null && tasks == null && locks == null && failure == null;
+    }
+
+    boolean isInPlainObject() {
+        return resident != null && resident.isPlain();
+    }
+
+    /**
+     * Whether the call is proved to change nothing just now: its object is plain, and it lacks the monitor. All that is done for writes
+     * without the monitor then passes over it, as over a call that has only read numbers.
+     */
+    public boolean onlyReads() {
+        return isInPlainObject()
+                && resident.holder != segment
+                && tasks == null
+                && !failure().diedInBlock();
+    }
+
     /** Whether its marks are all that a save needs to know of it. */
     public boolean hasOnlyMarks() {
         return saves().owed() == 0 && updates().innermost() == null;

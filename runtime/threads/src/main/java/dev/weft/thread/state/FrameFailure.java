@@ -27,6 +27,9 @@ public final class FrameFailure {
     /** The call had nothing unsaved when its thread died, and the barrier has seen no change since. */
     private volatile boolean diedClean;
 
+    /** Its thread had entered the object's monitor when it died. Its handlers take that for held, even if it is lost. */
+    private volatile boolean diedInBlock;
+
     /** A handler of the dead thread was skipped or broken off. Own thread only. */
     private boolean cutShort;
 
@@ -90,8 +93,13 @@ public final class FrameFailure {
     /** Under the lock: the frame's thread has just died, and is armed in the write barrier. */
     public static void died(Frame frame) {
         ThreadSegment segment = frame.segment;
+        inflate(frame).diedInBlock = segment.callChain().holder(segment.monitorName(frame.resident)) != 0;
         inflate(frame).diedClean =
                 frame.isPaused() && !frame.saves().isUnsaved() && (segment.frame != frame || segment.isBlocked());
+    }
+
+    boolean diedInBlock() {
+        return diedInBlock;
     }
 
     /** The call is about to change something. */
@@ -103,6 +111,9 @@ public final class FrameFailure {
 
     /** For a dead frame: the fields in which it may leave a change that nobody has saved. */
     public static long leftUnsaved(Frame frame) {
+        if (frame.onlyReads()) {
+            return 0;
+        }
         return (frame.failure().diedClean ? frame.fresh() | frame.saves().owed() : frame.touched())
                 | frame.saves().saving();
     }

@@ -80,6 +80,10 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
         if ((reached & fields) != fields) {
             FrameReports.reaching(frame(), fields);
             reached |= fields;
+            if (frame().isInPlainObject()) {
+                readOnly |= fields; // these two tell what it has seen while its other marks do not count
+                keepsPart = true;
+            }
         }
     }
 
@@ -196,9 +200,10 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
         return signalled;
     }
 
-    /** The fields that the call may have changed and not saved. */
+    /** The fields that the call may have changed and not saved. There are none while it {@link Frame#onlyReads}, whatever its marks. */
     public final long touched() {
-        return fresh() | aliased | frame().saves().owed();
+        long marks = fresh() | aliased | frame().saves().owed();
+        return marks == 0 || frame().onlyReads() ? 0 : marks;
     }
 
     /** The marks that the call has made since it last saved. */

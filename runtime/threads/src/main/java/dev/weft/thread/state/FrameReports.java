@@ -13,6 +13,9 @@ public final class FrameReports {
         /** The frame is about to make its first mark, and another thread may hold the monitor. */
         void beginBesideHolder(Frame frame);
 
+        /** The thread is about to run code in a plain object that the proof does not cover. */
+        void endingPlain(ThreadSegment segment, ResidentObject resident);
+
         /** The frame is a watched call, and is about to get at the parts of these fields. */
         void reaching(Frame frame, long fields);
 
@@ -42,6 +45,15 @@ public final class FrameReports {
         return frame.segment.upcalls.observer();
     }
 
+    /** The calling thread is about to run code in the object that the proof does not cover. It may wait for others there to stop. */
+    public static void endingPlain(ResidentObject resident) {
+        ThreadSegment segment = ThreadSegments.of(Thread.currentThread());
+        if (segment != null) {
+            segment.upcalls.observer().endingPlain(segment, resident);
+        }
+        resident.endPlain();
+    }
+
     /** Whether the call may have to report an assignment. */
     public static boolean areWanted(Frame frame) {
         return WriteBarrier.armed != 0 || frame.isBesideHolder();
@@ -65,7 +77,11 @@ public final class FrameReports {
 
     /** A frame needs no watch until its first mark, and one that only passes through or takes the monitor never does. */
     private static void watchIfBesideHolder(Frame frame) {
-        if (frame.isBesideHolder() && frame.saves().log() == null && frame.touched() == 0 && !frame.isInHold()) {
+        if (frame.isBesideHolder()
+                && frame.saves().log() == null
+                && frame.touched() == 0
+                && !frame.isInHold()
+                && !frame.onlyReads()) {
             observer(frame).beginBesideHolder(frame);
         }
     }

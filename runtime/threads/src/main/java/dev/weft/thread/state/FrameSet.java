@@ -122,6 +122,7 @@ public final class FrameSet {
      * {@link #resume}d.
      */
     void suspend(ThreadSegment segment) {
+        stir();
         deactivate(segment);
         segment.suspended = true;
         suspended++;
@@ -147,7 +148,6 @@ public final class FrameSet {
     }
 
     void deactivate(ThreadSegment segment) {
-        stir();
         if (segment.suspended) {
             segment.suspended = false;
             suspended--;

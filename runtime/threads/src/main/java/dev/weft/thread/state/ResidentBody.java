@@ -37,6 +37,9 @@ public abstract sealed class ResidentBody extends ResidentHold permits ResidentR
     private boolean costlyToLoad;
     private boolean deletedInHold;
 
+    /** See {@link #isPlain}. A thread that is in the object sees its end, since it is stopped for that. */
+    private boolean isPlain;
+
     /** Is told whether the hold's deletions are saved. Null for none. */
     private @Nullable Consumer<Boolean> afterDeletion;
 
@@ -56,6 +59,7 @@ public abstract sealed class ResidentBody extends ResidentHold permits ResidentR
     /** The object has been deleted, or could not be made. Its body and the changes in that no longer count. */
     public final void dropBody() {
         body = null;
+        isPlain = false;
         holdLostBody(deletedInHold);
         retention = Retention.NOT_AT_ALL;
     }
@@ -75,6 +79,20 @@ public abstract sealed class ResidentBody extends ResidentHold permits ResidentR
                 : resident().state() != null;
     }
 
+    /** Whether the body is finished, and proved to be changed by nobody but its monitor's holder; see {@code docs/internals/proof.md}. */
+    public final boolean isPlain() {
+        return isPlain;
+    }
+
+    public final void beginPlain() {
+        isPlain = true;
+    }
+
+    /** From now on the marks of all its calls count. Needs no lock. */
+    public final void endPlain() {
+        isPlain = false;
+    }
+
     // Making
 
     public final Making making() {
@@ -89,6 +107,7 @@ public abstract sealed class ResidentBody extends ResidentHold permits ResidentR
     public final void beginMaking(ThreadSegment segment, Making what) {
         maker = segment;
         making = what;
+        isPlain = false;
         costlyToLoad = false;
         resident().entrants().makingBegun();
     }

@@ -102,7 +102,7 @@ public final class ResidentObject extends ResidentSaver {
                 && frames.pausedInUpdates == 0;
     }
 
-    /** Changes whenever a thread stops running in the object, or ends a save. Needs no lock; see {@code LoneRelease}. */
+    /** Changes whenever a thread stops running in the object, or ends a save. Threads that can only have read do not count. Needs no lock; see {@code LoneRelease}. */
     public int stirs() {
         return frames.stirs();
     }
@@ -230,6 +230,9 @@ public final class ResidentObject extends ResidentSaver {
                 && !frame.isInHold()) {
             // The thread waits in the runtime in mid-call, where the next holder would not see its frame.
             FrameSaves.setUnsaved(frame, true);
+        }
+        if (!isPlain()) {
+            frames.stir();
         }
         frames.deactivate(segment);
         if (!frames.hasActive()) {

@@ -1,12 +1,12 @@
 package dev.weft.values.codec;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.ValueException;
 import dev.weft.wire.In;
 import java.lang.reflect.Field;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package dev.weft.values.direct;
 
-import java.util.Map;
 import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.format.Heads;
@@ -11,6 +10,7 @@ import dev.weft.values.reflect.JdkValues;
 import dev.weft.values.registry.TypeDescriptor;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Any type whose own codec does the work, such as a date, an exception or one of the JDK's collections. */

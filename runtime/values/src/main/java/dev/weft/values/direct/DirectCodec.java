@@ -2,15 +2,11 @@ package dev.weft.values.direct;
 
 import dev.weft.values.format.Scalars;
 import dev.weft.values.format.Tag;
-import dev.weft.values.format.ValueException;
 import dev.weft.values.graph.ConstantFinder;
 import dev.weft.values.graph.ObjectTable;
-import dev.weft.values.reflect.RawMemory;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,7 +123,8 @@ public final class DirectCodec {
         Shape shape = shapes.maybeOfBody(body.getClass());
         int start = out.size();
         FlatCodec flat = shape instanceof FieldsShape fields && fields.isAlwaysItsFields() ? fields.flat() : null;
-        Object[] objects = flat == null ? null : flat.write(body, out.u8(Tag.VERSION).u8(1), maybeCompared());
+        Object[] objects =
+                flat == null ? null : flat.write(body, out.u8(Tag.VERSION).u8(1), maybeCompared());
         if (objects != null) {
             return new FirstObjects(objects, objects.length);
         }

@@ -9,8 +9,6 @@ import dev.weft.values.format.Text;
 import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.identity.StringLiterals;
-import dev.weft.values.registry.CodecRegistry;
-import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,6 +1,5 @@
 package dev.weft.values.direct;
 
-import java.util.Arrays;
 import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.codec.WriteContext;
@@ -8,13 +7,12 @@ import dev.weft.values.format.Scalars;
 import dev.weft.values.format.SizeLimits;
 import dev.weft.values.format.Tag;
 import dev.weft.values.format.ValueException;
-import dev.weft.values.graph.ConstantFinder;
 import dev.weft.values.graph.GraphNumbering;
 import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.keys.DistinctKeys;
 import dev.weft.values.object.ObjectCodec;
-import dev.weft.values.registry.CodecRegistry;
 import dev.weft.wire.Out;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one graph by recursion. It is made for that graph, which costs less than to clear and share one. See {@link DirectCodec}. */

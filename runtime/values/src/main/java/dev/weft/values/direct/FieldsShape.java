@@ -24,7 +24,8 @@ final class FieldsShape extends Shape {
      *
      * @param arrays null unless it is for an array of numbers, which can be of no other class and so needs no look-up
      */
-    private record Reference(long offset, Class<?> declared, @Nullable PrimitiveArrayShape arrays) {}
+    private record Reference(
+            long offset, Class<?> declared, @Nullable PrimitiveArrayShape arrays) {}
 
     private final Class<?> type;
     private final boolean isBody;

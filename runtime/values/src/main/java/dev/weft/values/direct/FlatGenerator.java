@@ -6,7 +6,6 @@ import dev.weft.values.format.Scalars;
 import dev.weft.values.graph.ConstantFinder;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.RawMemory;
-import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.lang.classfile.ClassFile;
@@ -20,7 +19,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
  * Makes the {@link FlatCodec} of a {@link FlatLayout}, as a hidden class. Each instance of this class makes one of its two methods.
@@ -56,21 +54,27 @@ final class FlatGenerator {
 
     static FlatCodec generate(FlatLayout layout) {
         byte[] file = ClassFile.of()
-                .build(ClassDesc.of(FlatCodec.class.getPackageName(), "GeneratedCodec"), type -> type.withSuperclass(
-                                desc(FlatCodec.class))
-                        .withMethodBody(ConstantDescs.INIT_NAME, NO_ARGUMENTS, 0, code -> code.aload(0)
-                                .invokespecial(desc(FlatCodec.class), ConstantDescs.INIT_NAME, NO_ARGUMENTS)
-                                .return_())
-                        .withMethodBody(
-                                "write",
-                                type(Object[].class, Object.class, Out.class, ConstantFinder.class),
-                                0,
-                                code -> new FlatGenerator(code, true).method(layout))
-                        .withMethodBody(
-                                "read",
-                                type(Object[].class, Object.class, In.class),
-                                0,
-                                code -> new FlatGenerator(code, false).method(layout)));
+                .build(
+                        ClassDesc.of(FlatCodec.class.getPackageName(), "GeneratedCodec"),
+                        type -> type.withSuperclass(desc(FlatCodec.class))
+                                .withMethodBody(
+                                        ConstantDescs.INIT_NAME,
+                                        NO_ARGUMENTS,
+                                        0,
+                                        code -> code.aload(0)
+                                                .invokespecial(
+                                                        desc(FlatCodec.class), ConstantDescs.INIT_NAME, NO_ARGUMENTS)
+                                                .return_())
+                                .withMethodBody(
+                                        "write",
+                                        type(Object[].class, Object.class, Out.class, ConstantFinder.class),
+                                        0,
+                                        code -> new FlatGenerator(code, true).method(layout))
+                                .withMethodBody(
+                                        "read",
+                                        type(Object[].class, Object.class, In.class),
+                                        0,
+                                        code -> new FlatGenerator(code, false).method(layout)));
         try {
             return (FlatCodec) MethodHandles.lookup()
                     .defineHiddenClass(file, true)
@@ -121,7 +125,7 @@ final class FlatGenerator {
             int width = Math.min(Long.BYTES, Integer.highestOneBit(known.length - from));
             long bits = 0;
             for (int i = width - 1; i >= 0; i--) {
-                bits = i == width - 1 ? known[from + i] : bits << Byte.SIZE | (known[from + i] & 0xFF);
+                bits = i == width - 1 ? known[from + i] : (bits << Byte.SIZE) | (known[from + i] & 0xFF);
             }
             inRun(at + from);
             if (!writes) {
@@ -196,7 +200,11 @@ final class FlatGenerator {
     private void elements(int array, Class<?> type) {
         arrays.add(array);
         code.aload(array).loadConstant(RawMemory.firstElement(type));
-        code.aload(array).arraylength().i2l().loadConstant((long) RawMemory.elementSize(type)).lmul();
+        code.aload(array)
+                .arraylength()
+                .i2l()
+                .loadConstant((long) RawMemory.elementSize(type))
+                .lmul();
         code.aload(BUFFER);
     }
 

@@ -6,7 +6,6 @@ import dev.weft.values.object.ObjectCodec;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.wire.Out;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +65,9 @@ record FlatLayout(List<Run> runs, List<FieldSlot> references) {
     /** A boolean's byte may be damaged, so an array of those cannot simply be copied. */
     private static boolean isFlat(FieldSlot slot) {
         Class<?> type = slot.field().getType();
-        return type.isArray() ? type.componentType().isPrimitive() && type != boolean[].class : Scalars.isScalarType(type);
+        return type.isArray()
+                ? type.componentType().isPrimitive() && type != boolean[].class
+                : Scalars.isScalarType(type);
     }
 
     private static int widthOf(List<FieldSlot> numbers) {

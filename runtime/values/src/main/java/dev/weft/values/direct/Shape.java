@@ -1,13 +1,10 @@
 package dev.weft.values.direct;
 
-import dev.weft.values.reflect.RawMemory;
-import java.util.concurrent.atomic.AtomicInteger;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.format.Tag;
+import dev.weft.values.reflect.RawMemory;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** Writes and reads the values of one type by recursion. All that the general walk asks about the type has been decided beforehand. */
 abstract class Shape {

@@ -1,12 +1,11 @@
 package dev.weft.values.direct;
 
-import dev.weft.values.codec.Entering;
-import dev.weft.values.format.ValueException;
-import dev.weft.wire.Bytes;
 import dev.weft.values.codec.ArrayCodec;
+import dev.weft.values.codec.Entering;
 import dev.weft.values.codec.EnumCodec;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.format.TypeLayout;
+import dev.weft.values.format.ValueException;
 import dev.weft.values.graph.HashedObjects;
 import dev.weft.values.graph.MeetingPlaces;
 import dev.weft.values.jdk.CollectionCodec;
@@ -15,6 +14,7 @@ import dev.weft.values.reflect.PerClass;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.values.registry.ReferenceCodec;
 import dev.weft.values.registry.TypeDescriptor;
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import java.util.Arrays;
 import java.util.Objects;
@@ -44,7 +44,8 @@ final class Shapes {
      */
     record OfClass(Class<?> type, @Nullable Shape shape, boolean isHashed, boolean fitsCalls) {}
 
-    private record Guess(long sample, TypeDescriptor type, @Nullable FieldsShape shape) {}
+    private record Guess(
+            long sample, TypeDescriptor type, @Nullable FieldsShape shape) {}
 
     /** Threads race to fill it. */
     private final @Nullable Guess[] guesses = new Guess[1 << PLACE_BITS];
@@ -105,7 +106,10 @@ final class Shapes {
     FlatCodec maybeFlatForCalls(Class<?> type) {
         try {
             OfClass known = type == String.class ? null : values.find(type);
-            return known != null && known.fitsCalls && known.shape instanceof FieldsShape shape && shape.isAlwaysItsFields()
+            return known != null
+                            && known.fitsCalls
+                            && known.shape instanceof FieldsShape shape
+                            && shape.isAlwaysItsFields()
                     ? shape.flat()
                     : null;
         } catch (ValueException _) {
@@ -128,7 +132,7 @@ final class Shapes {
         long sample = Bytes.i64(in.array(), from + length - Long.BYTES)
                 + 31 * Bytes.i64(in.array(), from + (length - Long.BYTES) / 2)
                 + length;
-        int place = (int) (sample * 0x9E3779B97F4A7C15L >>> (Long.SIZE - PLACE_BITS));
+        int place = (int) ((sample * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - PLACE_BITS));
         Guess guess = guesses[place];
         if (guess == null || guess.sample != sample) {
             in.rewind(start);

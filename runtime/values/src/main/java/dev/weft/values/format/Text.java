@@ -1,9 +1,9 @@
 package dev.weft.values.format;
 
-import java.lang.invoke.VarHandle;
 import dev.weft.jdk.JdkField;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;

@@ -1,6 +1,5 @@
 package dev.weft.values.jdk;
 
-import java.util.Set;
 import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.ReadContext;
 import dev.weft.values.codec.TypeCodec;
@@ -20,8 +19,8 @@ import java.util.Hashtable;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -171,7 +170,9 @@ public class CollectionCodec extends TypeCodec {
 
     final boolean hasAll(Object collection, @Nullable Object[] parts) {
         int count = parts.length - offset();
-        return collection instanceof Map<?, ?> map ? map.size() == count / 2 : ((Collection<?>) collection).size() == count;
+        return collection instanceof Map<?, ?> map
+                ? map.size() == count / 2
+                : ((Collection<?>) collection).size() == count;
     }
 
     /** Replaces the collection's contents. */

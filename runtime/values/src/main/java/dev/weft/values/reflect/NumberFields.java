@@ -21,7 +21,9 @@ public final class NumberFields {
         this.type = type;
         fields = Arrays.stream(slots)
                 .mapToInt(slot -> Math.toIntExact(slot.offset() << WIDTH_BITS)
-                        | (slot.primitive() == Primitive.BOOLEAN ? RawMemory.BOOLEAN : slot.primitive().width()))
+                        | (slot.primitive() == Primitive.BOOLEAN
+                                ? RawMemory.BOOLEAN
+                                : slot.primitive().width()))
                 .toArray();
         length = Arrays.stream(slots).mapToInt(slot -> slot.primitive().width()).sum();
     }

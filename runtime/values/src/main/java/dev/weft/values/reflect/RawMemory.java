@@ -1,6 +1,5 @@
 package dev.weft.values.reflect;
 
-import java.util.Arrays;
 import dev.weft.jdk.JdkAccess;
 import dev.weft.jdk.JdkMethod;
 import java.lang.invoke.MethodHandle;

@@ -1,11 +1,11 @@
 package dev.weft.values.registry;
 
-import dev.weft.values.reflect.RawMemory;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.naming.AppLambdas;
 import dev.weft.values.naming.NumberedClass;
+import dev.weft.values.reflect.RawMemory;
 import dev.weft.values.reflect.Supertypes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package dev.weft.values.revision;
 
-import dev.weft.model.Draft;
 import dev.weft.RefusedError;
+import dev.weft.model.Draft;
 import dev.weft.values.direct.DirectCodec;
 import dev.weft.values.format.ValueException;
 import dev.weft.values.graph.GraphCodec;

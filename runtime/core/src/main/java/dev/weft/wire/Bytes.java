@@ -43,18 +43,46 @@ public final class Bytes {
     public static int indexOf(byte[] bytes, int wanted, int from) {
         int at = from;
         for (; at <= bytes.length - Long.BYTES; at += Long.BYTES) {
-            long others = i64(bytes, at) ^ (wanted * ONES);
-            long zeros = (others - ONES) & ~others & (ONES << 7);
-            if (zeros != 0) {
-                return at + Long.numberOfTrailingZeros(zeros) / Byte.SIZE;
+            int found = firstIn(i64(bytes, at), wanted);
+            if (found < Long.BYTES) {
+                return at + found;
             }
         }
-        for (; at < bytes.length; at++) {
-            if ((bytes[at] & 0xFF) == wanted) {
-                return at;
+        if (at >= bytes.length || bytes.length < Long.BYTES) {
+            while (at < bytes.length && (bytes[at] & 0xFF) != wanted) {
+                at++;
             }
+            return at < bytes.length ? at : -1;
         }
-        return -1;
+        int left = bytes.length - at;
+        int found = firstIn(i64(bytes, bytes.length - Long.BYTES) >>> ((Long.BYTES - left) * Byte.SIZE), wanted);
+        return found < left ? at + found : -1;
+    }
+
+    /** The first of the word's bytes that is the wanted one, or 8. */
+    private static int firstIn(long word, int wanted) {
+        long others = word ^ (wanted * ONES);
+        return Long.numberOfTrailingZeros((others - ONES) & ~others & (ONES << 7)) / Byte.SIZE;
+    }
+
+    /** How many of the bytes in that range are those that the other array begins with. The JDK's way suits only long runs. */
+    public static int sharedLength(byte[] bytes, int from, int length, byte[] other) {
+        int most = Math.min(length, other.length);
+        int same = 0;
+        while (same <= most - Long.BYTES && i64(bytes, from + same) == i64(other, same)) {
+            same += Long.BYTES;
+        }
+        while (same < most && bytes[from + same] == other[same]) {
+            same++;
+        }
+        return same;
+    }
+
+    /** As {@code Arrays.copyOfRange}, whose quick form a crowded node's compiler does not use. */
+    public static byte[] copy(byte[] bytes, int from, int length) {
+        byte[] copy = new byte[length];
+        System.arraycopy(bytes, from, copy, 0, length);
+        return copy;
     }
 
     /** Of the text in UTF-8. */

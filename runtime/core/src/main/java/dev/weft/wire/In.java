@@ -1,11 +1,10 @@
 package dev.weft.wire;
 
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 
 /** Reads what {@link Out} wrote. Input that ends early or has an impossible length is an IllegalArgumentException. */
 public final class In {
-    private static final int LONGEST_VARINT = 10;
+    static final int LONGEST_VARINT = 10;
 
     private byte[] bytes;
     private int limit;
@@ -76,6 +75,18 @@ public final class In {
         throw badVarint();
     }
 
+    /** That many varints. */
+    public long[] varints(int count) {
+        if (count > remaining()) {
+            throw endsBefore(count);
+        }
+        long[] values = new long[count];
+        for (int i = 0; i < count; i++) {
+            values[i] = varint();
+        }
+        return values;
+    }
+
     /** A varint that must fit a non-negative int. */
     public int count() {
         long value = varint();
@@ -86,8 +97,7 @@ public final class In {
     }
 
     public byte[] raw(int length) {
-        int from = skip(length);
-        return Arrays.copyOfRange(bytes, from, from + length);
+        return Bytes.copy(bytes, skip(length), length);
     }
 
     public byte[] bytes() {

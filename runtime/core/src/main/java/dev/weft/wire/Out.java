@@ -58,13 +58,29 @@ public final class Out {
 
     private Out longVarint(long value) {
         byte[] to = withRoom((Long.SIZE + 6 - Long.numberOfLeadingZeros(value)) / 7);
-        int at = size;
+        size = put(to, size, value);
+        return this;
+    }
+
+    /** Returns where the varint ends. */
+    private static int put(byte[] to, int from, long value) {
+        int at = from;
         long rest = value;
         for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
             to[at++] = (byte) (rest | 0x80);
         }
         to[at] = (byte) rest;
-        size = at + 1;
+        return at + 1;
+    }
+
+    /** Each as a varint, with no count. */
+    public Out varints(long... values) {
+        byte[] to = withRoom(In.LONGEST_VARINT * values.length);
+        int at = size;
+        for (long value : values) {
+            at = put(to, at, value);
+        }
+        size = at;
         return this;
     }
 
@@ -109,7 +125,7 @@ public final class Out {
     }
 
     public byte[] toBytes() {
-        return Arrays.copyOf(bytes, size);
+        return Bytes.copy(bytes, 0, size);
     }
 
     /** As {@link #toBytes}, for a buffer that is not used again. One that is just full is not copied. */

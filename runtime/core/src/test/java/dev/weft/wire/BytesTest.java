@@ -1,5 +1,6 @@
 package dev.weft.wire;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
@@ -22,6 +23,20 @@ class BytesTest {
 
             assertThat(Bytes.indexOf(bytes, wanted, from))
                     .isEqualTo(new String(bytes, StandardCharsets.ISO_8859_1).indexOf(wanted, from));
+        }
+    }
+
+    @Test
+    void aSharedBeginningIsAsLongAsTheJdkFindsIt() {
+        Random random = new Random(1);
+        for (int round = 0; round < 5_000; round++) {
+            byte[] bytes = new byte[50];
+            byte[] other = new byte[random.nextInt(40)];
+            bytes[random.nextInt(bytes.length)] = 1;
+            int from = random.nextInt(10);
+            int length = random.nextInt(40);
+            int mismatch = Arrays.mismatch(bytes, from, from + length, other, 0, other.length);
+            assertThat(Bytes.sharedLength(bytes, from, length, other)).isEqualTo(mismatch < 0 ? length : mismatch);
         }
     }
 }

@@ -39,6 +39,9 @@ public final class Admission {
     private final Plainness proof;
     private final Map<Object, Boolean> answers = new ConcurrentHashMap<>();
 
+    /** Some that have been admitted lately, which spares every call two look-ups. Threads race to fill it. */
+    private final @Nullable Object[] admitted = new Object[64];
+
     private Admission(Class<?> shared) {
         this.shared = shared;
         proof = shared.getClassLoader() instanceof Plainness.Source source
@@ -85,6 +88,16 @@ public final class Admission {
     }
 
     private boolean admits(Object kind) {
+        int place = System.identityHashCode(kind) & (admitted.length - 1);
+        if (admitted[place] == kind) {
+            return true;
+        }
+        boolean admits = answerFor(kind);
+        admitted[place] = admits ? kind : null;
+        return admits;
+    }
+
+    private boolean answerFor(Object kind) {
         Boolean known = answers.get(kind);
         if (known == null) {
             known = prove(kind);

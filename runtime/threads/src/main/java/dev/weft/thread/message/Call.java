@@ -2,6 +2,7 @@ package dev.weft.thread.message;
 
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.function.IntFunction;
@@ -19,25 +20,46 @@ public record Call(
         implements Message {
     public static final int TAG = 0;
 
+    // The fixed part, which follows the tag. After it come the call chain, the baggage, the object's name and the
+    // payload.
+    private static final int ORIGIN = 0;
+    private static final int NUMBER = 8;
+    private static final int DEPTH = 16;
+    private static final int DELAY = 20;
+    private static final int REF_BYTES = 24;
+    private static final int PAYLOAD_BYTES = 28;
+    private static final int OP = 32;
+    private static final int FIXED_BYTES = 33;
+
     /** Fills the baggage. The function gives the operation that has a tag. */
     public static Call read(In in, Baggage baggage, IntFunction<Op> ops) {
+        int at = in.skip(FIXED_BYTES);
+        byte[] bytes = in.array();
         return new Call(
-                ThreadId.read(in),
-                in.count(),
-                in.count(),
+                new ThreadId(Bytes.i64(bytes, at + ORIGIN), Bytes.i64(bytes, at + NUMBER)),
+                Bytes.i32(bytes, at + DEPTH),
+                Bytes.i32(bytes, at + DELAY),
                 CallChain.read(in),
                 baggage.read(in),
-                ops.apply(in.u8()),
-                Ref.read(in),
-                in.bytes());
+                ops.apply(bytes[at + OP] & 0xFF),
+                new Ref(in.raw(Bytes.i32(bytes, at + REF_BYTES))),
+                in.raw(Bytes.i32(bytes, at + PAYLOAD_BYTES)));
     }
 
     @Override
     public void write(Out out) {
-        thread.write(out.u8(TAG));
-        callChain.write(out.varint(depth).varint(delayMillis));
+        byte[] name = ref.bytes();
+        int at = out.u8(TAG).skip(FIXED_BYTES);
+        byte[] bytes = out.array();
+        Bytes.setI64(bytes, at + ORIGIN, thread.origin());
+        Bytes.setI64(bytes, at + NUMBER, thread.number());
+        Bytes.setI32(bytes, at + DEPTH, depth);
+        Bytes.setI32(bytes, at + DELAY, delayMillis);
+        Bytes.setI32(bytes, at + REF_BYTES, name.length);
+        Bytes.setI32(bytes, at + PAYLOAD_BYTES, payload.length);
+        bytes[at + OP] = (byte) op.tag();
+        callChain.write(out);
         baggage.write(out);
-        ref.write(out.u8(op.tag()));
-        out.bytes(payload);
+        out.raw(name, 0, name.length).raw(payload, 0, payload.length);
     }
 }

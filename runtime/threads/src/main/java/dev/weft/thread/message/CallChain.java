@@ -1,5 +1,6 @@
 package dev.weft.thread.message;
 
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
@@ -17,6 +18,8 @@ import java.util.Set;
  * prefix of the true stack. So it never fails a thread for the eviction of a member that the thread has already left.
  */
 public final class CallChain implements Writable {
+    private static final int ENTRY_BYTES = 2 * Long.BYTES;
+
     private long[] entries;
     private int size;
 
@@ -35,23 +38,25 @@ public final class CallChain implements Writable {
     public static CallChain read(In in) {
         int header = in.count();
         int size = header >>> 1;
+        int at = in.skip(Math.multiplyExact(size, ENTRY_BYTES));
+        byte[] bytes = in.array();
         CallChain callChain = new CallChain(size + 2);
-        callChain.areOuterPartsQuiet = (header & 1) != 0;
-        for (int i = 0; i < size; i++) {
-            long word = in.varint();
-            callChain.push(word >>> 1, (word & 1) == 0 ? 0 : in.i64());
+        long[] entries = callChain.entries;
+        for (int i = 0; i < 2 * size; i++) {
+            entries[i] = Bytes.i64(bytes, at + i * Long.BYTES);
         }
+        callChain.size = size;
+        callChain.areOuterPartsQuiet = (header & 1) != 0;
         return callChain;
     }
 
     @Override
     public void write(Out out) {
-        out.varint(size << 1 | (isQuietSoFar ? 1 : 0));
-        for (int i = 0; i < size; i++) {
-            out.varint(member(i) << 1 | (monitor(i) == 0 ? 0 : 1));
-            if (monitor(i) != 0) {
-                out.i64(monitor(i));
-            }
+        int at = out.varint(size << 1 | (isQuietSoFar ? 1 : 0)).skip(size * ENTRY_BYTES);
+        byte[] bytes = out.array();
+        long[] all = entries;
+        for (int i = 0; i < 2 * size; i++) {
+            Bytes.setI64(bytes, at + i * Long.BYTES, all[i]);
         }
     }
 

@@ -45,11 +45,7 @@ public record Tail(
     /** Writes this one, and then those further out. */
     public void writeBefore(byte[] outer, Out out) {
         out.u8(0).bytes(object.bytes()).u8(0).bytes(frame);
-        out.varint(leftNanos)
-                .varint(nanos)
-                .varint(onwardNanos)
-                .varint(lockNanos)
-                .varint(waitNanos);
+        out.varints(leftNanos, nanos, onwardNanos, lockNanos, waitNanos);
         if (outer.length > 0) {
             In in = new In(outer);
             shorten(in, object.bytes(), out);
@@ -63,8 +59,7 @@ public record Tail(
         in.skip(1);
         int length = in.count();
         int start = in.skip(length);
-        int mismatch = Arrays.mismatch(in.array(), start, start + length, before, 0, before.length);
-        int shared = mismatch < 0 ? length : mismatch;
+        int shared = Bytes.sharedLength(in.array(), start, length, before);
         out.varint(shared).varint(length - shared).raw(in.array(), start + shared, length - shared);
     }
 }

@@ -1,5 +1,6 @@
 package dev.weft.thread.message;
 
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
@@ -15,12 +16,34 @@ import dev.weft.wire.Writable;
  */
 @SuppressWarnings("ArrayRecordComponent") // never compared
 public record Travel(long base, int baseDepth, byte[] tails, long elapsedNanos, long sentAt) implements Writable {
+    // The fixed part, which the tails follow.
+    private static final int BASE = 0;
+    private static final int ELAPSED = 8;
+    private static final int SENT_AT = 16;
+    private static final int BASE_DEPTH = 24;
+    private static final int TAIL_BYTES = 28;
+    private static final int FIXED_BYTES = 32;
+
     static Travel read(In in) {
-        return new Travel(in.varint(), in.count(), in.bytes(), in.varint(), in.i64());
+        int at = in.skip(FIXED_BYTES);
+        byte[] bytes = in.array();
+        return new Travel(
+                Bytes.i64(bytes, at + BASE),
+                Bytes.i32(bytes, at + BASE_DEPTH),
+                in.raw(Bytes.i32(bytes, at + TAIL_BYTES)),
+                Bytes.i64(bytes, at + ELAPSED),
+                Bytes.i64(bytes, at + SENT_AT));
     }
 
     @Override
     public void write(Out out) {
-        out.varint(base).varint(baseDepth).bytes(tails).varint(elapsedNanos).i64(sentAt);
+        int at = out.skip(FIXED_BYTES + tails.length);
+        byte[] bytes = out.array();
+        Bytes.setI64(bytes, at + BASE, base);
+        Bytes.setI64(bytes, at + ELAPSED, elapsedNanos);
+        Bytes.setI64(bytes, at + SENT_AT, sentAt);
+        Bytes.setI32(bytes, at + BASE_DEPTH, baseDepth);
+        Bytes.setI32(bytes, at + TAIL_BYTES, tails.length);
+        System.arraycopy(tails, 0, bytes, at + FIXED_BYTES, tails.length);
     }
 }

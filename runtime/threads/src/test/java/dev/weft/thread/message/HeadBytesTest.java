@@ -39,7 +39,19 @@ class HeadBytesTest {
 
     private Baggage baggage() {
         Baggage baggage = new Baggage()
-                .fill(flag(), flag(), flag(), flag(), flag(), count(), count(), numbers(), count(), numbers(), bytes(), random.nextLong());
+                .fill(
+                        flag(),
+                        flag(),
+                        flag(),
+                        flag(),
+                        flag(),
+                        count(),
+                        count(),
+                        numbers(),
+                        count(),
+                        numbers(),
+                        bytes(),
+                        random.nextLong());
         baggage.setOrdinary(flag());
         baggage.setBinding(flag() ? count() : 0);
         baggage.setSignals(bytes());

@@ -10,23 +10,31 @@ Three forms would be three encoders, and three proofs of when a frame may resume
 
 | field | bytes | meaning |
 | --- | --- | --- |
-| length | varint | of the rest, so that a member which cannot resume the frame can still keep it or pass it on |
 | flags | 1 | bit 0: the frame needs its object, whose name and life follow the place. A frame that travels never does. Other bits are refused |
-| place | 8 | the hash that is described below |
-| its name | varint length, bytes | the class's stored name, the method and the path of calls. A reader that knows the place skips it. A link may later leave it out |
-| object, life | only with bit 0 | the `Ref`, and the random number that a deletion removes |
-| numbers | varint count, then zigzag varints | the primitives of all the frame's methods, outermost first, each as its raw bits |
-| objects | the rest | one graph in the format of arguments, so that two locals which are one object stay one. Empty if there are none |
+| place | 8 | a hash of its name |
+| its name | varint length, bytes | the class's stored name, the method, the path of calls, the *site* of each record of locals, and the lines that a stack shows. A reader that knows the place skips it |
+| object, life | only with bit 0, which nothing sets yet | the `Ref`, and the random number that a deletion removes |
+| numbers | zigzag varints | two for each site, outermost first, each as its raw bits |
+| objects | the rest | two for each site, as one graph in the format of arguments, so that two locals which are one object stay one. Empty if all are null |
 
-Several frames of a thread are written one after another, innermost first.
+Whatever holds a frame writes its length. Several frames of a thread are written one after another, innermost first.
 
-1. **A place names code, not a build.** It is a hash of the original bytecode of each method on the path, with constants resolved and without line numbers, of the
-   call at which each waits, and of the types of the saved values. A member resumes a frame only if it computes the same hash from its own classes. A frame that leaves
-   its object also runs helpers elsewhere, so it may ask for more, such as the same application.
+1. **A site names code, not a build.** It is a hash of the method, of the call at which it waits, of what the weaver has found there, and of the slots and types of the saved values.
+   The woven method switches on it, and throws for one that it does not have. A frame that leaves its object also runs helpers elsewhere, so it asks for the same application and weaver besides.
+   A frame that is to resume on another version needs the method's bytecode in that hash too.
 2. **A member that cannot resume a frame says so, and changes nothing.** Nothing is guessed.
 3. **The bytes hold no protocol state.** Chain, holds, voucher, deadline and interrupts are the thread's, and travel in its head. A waiter's order and deadline are its monitor's.
-4. **One class writes and reads the form,** in `objects`. To `thread` a frame is opaque bytes. A slot can so hold the numbers in place, and copy them out with no decoding.
+4. **One class writes and reads the form,** `FrameBytes`. To `thread` a frame is opaque bytes. A slot can so hold the numbers in place, and copy them out with no decoding.
 5. **Frames are never stored.** So the form is part of the wire's level, and needs no migration.
+
+## What building it changed
+
+| agreed | built | why |
+| --- | --- | --- |
+| The frame begins with its length | its holder writes that | Frames in a row then share their whole beginning, and `Tail` leaves that out. A recursion names its method once |
+| A reader computes the place's hash from its own classes | the woven method checks each site | That needs no table beside the code, and cannot be forgotten |
+| The name has no lines | it has them | `weft stack` must show a frame on a node that has never loaded its class, under the loop's lock |
+| The numbers have a count | the place gives it | |
 
 ## Not chosen
 

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PortabilityTest {
-    private static final String OWN = "com/example/travel/Shapes";
+    private static final String OWN = "dev/weft/scenarios/PortableShapes";
 
     /** The names of the class's methods whose rest is free, or of those whose rest is not. */
     private static List<String> methods(String type, boolean free) {

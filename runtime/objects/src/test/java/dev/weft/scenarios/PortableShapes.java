@@ -1,4 +1,4 @@
-package com.example.travel;
+package dev.weft.scenarios;
 
 import dev.weft.Shared;
 import java.io.Serializable;
@@ -12,10 +12,10 @@ import java.util.function.IntSupplier;
 
 /** For {@code PortabilityTest}, which judges each method of {@link Leaves} and {@link Stays} from its first call of a {@link Far} on. */
 @SuppressWarnings({"UnusedMethod", "UnusedVariable", "ReferenceEquality", "StringCaseLocaleUsage", "JavaTimeDefaultTimeZone"})
-final class Shapes {
+final class PortableShapes {
     private static int perNode;
 
-    private Shapes() {}
+    private PortableShapes() {}
 
     enum Mode {
         AIR(1),

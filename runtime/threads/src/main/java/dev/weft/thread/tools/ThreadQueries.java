@@ -1,5 +1,7 @@
 package dev.weft.thread.tools;
 
+import dev.weft.thread.message.Tail;
+import dev.weft.thread.head.Journey;
 import dev.weft.inspect.Births;
 import dev.weft.inspect.CallTime;
 import dev.weft.inspect.HotObject;
@@ -330,6 +332,12 @@ public final class ThreadQueries {
         }
         for (ResidentObject resident = segment.heldMonitor(); resident != null; resident = resident.heldBelow()) {
             if (isNamed(resident, text)) {
+                return true;
+            }
+        }
+        for (Journey journey = segment.journey(); journey != null; journey = journey.outer) {
+            if (Tail.readAll(journey.tails()).stream()
+                    .anyMatch(tail -> contains(tail.object().toString(), text))) {
                 return true;
             }
         }

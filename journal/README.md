@@ -20,6 +20,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Keeping the time limits on cold, busy nodes](time-limits.md)
 - [Pacing the start of threads](admission.md)
 - [A frame as bytes](frame-bytes.md)
+- [Frames that leave with their calls](travel.md)
 - [A shorter path for every call](core.md)
 
 ## Values and weaving

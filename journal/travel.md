@@ -1,0 +1,68 @@
+# Frames that leave with their calls
+
+## The problem
+
+At 400 nodes a plan of `peak` spent 93 ms in 14 hops, and 2.4 ms in its methods. Five of those hops only returned through a facility that had nothing left to do.
+Each such frame also failed its thread if its node died, so one kill in 8 nodes failed 19,000 plans, though only 7,000 had their shipment or their quote there.
+On 100 machines the bare floor without those returns had a p50 of 32 ms and a p99 of 132, against 57 and 239.
+
+The design is in [travel](../docs/internals/travel.md), and a frame's form in [a frame as bytes](frame-bytes.md).
+
+## Measured
+
+MEASURED
+
+## What a prototype tried
+
+It also let frames leave at any call, with mutable locals that an analysis had found private, and with iterators over lists. It ran `bench peak --rate 7700 --kill-node`, three times in turn with the code before it.
+
+| | before | prototype |
+| --- | --- | --- |
+| calls and returns a plan; all messages | 8.1 and 8.2; 21.8 | 8.2 and 2.9; 18.3 |
+| failed plans, thousands | 18.6 to 19.7 | 6.8 to 7.1 |
+| 8 cores: CPU a plan, µs | 900 to 912 | 878 to 884 |
+| 8 cores: p50, ms; back at the full rate, s | 32 to 40; 6.3 to 13 | 21 to 30; 2.2 to 2.8 |
+| one caller, a chain of five that sums a price, ms | 1.0 to 1.2 | 0.4 to 0.6 |
+| one caller, a loop of four calls, ms | 0.4 to 0.8 | 0.5 to 1.0 |
+
+We had expected CPU to fall with the messages. It hardly does, probably since cost goes with the batch, and calls wake each node as often as before.
+`plan` gains nothing, since each of its frames holds a monitor.
+
+## Why only the last call
+
+Loops gained nothing, though they made half the hops: each hop copied the list. Without loops, a tail that makes a further call saves one hop in a method such as `a.x() + b.y()`, and none in `peak`,
+whose callback needs a plan with an array in it. It would have cost a good deal:
+
+- A tail would call from a place that is no frame, and be packed again.
+- A caller counts its slow calls as progress (`SlowSteps`), and renews its voucher while it waits. A tail that moves on with each call has nowhere to do either, so a row of slow calls could fail at 4 s.
+- Mutable locals need a proof that nothing else leads to them, which was a third of the analysis.
+
+With only the last call, the way out is the same as before, hop for hop, and only the way back is cut. The price is that `peak`'s callback still returns to its facility, which the floor's variant `travel` does not: 0.6 hops in about 10.
+
+## What the prototype had wrong
+
+| flaw | found by | now |
+| --- | --- | --- |
+| A dead base did not ask its first target again, if the call had come back to that. It could free its monitors under the running head | reading; the model confirms it | it goes by the hop, not by the member |
+| A member that saw a pointer's next member and its base go in one view forgot the pointer. But the base may have reported the first eviction, and the barrier could end for that alone | the same | it keeps the lost locks until the base's barrier ends |
+| A base released a pointer in doubt only once its thread had stopped, so a stuck handler kept all of a lost node's locks even when the head could name its own | reading | it also does once the view has its own list |
+| A call that had made another call never settled, since only the head reported | known | each member settles the calls that it has, and `Known` follows the calls |
+| A frame that had taken a permit could leave, and so count as having returned | reading the tests of permits | it stays |
+| `List`, `Iterator` and `getMessage` were taken to be free, but an application can implement them | known | no method that can be overridden is |
+| Each dead thread sent a `Trace` and awaited an answer, for every open call | reading | a target that has the call sends none, since its answer to the echo follows |
+
+## Not chosen
+
+| option | why |
+| --- | --- |
+| Tell the base of each hop | It saves no message, and needs the same rules for a member that is lost before the base has heard |
+| Keep passed members in the call chain | The echo's order then has cycles when the head comes back to one. The model shows that |
+| Let pointers expire | A paused base would then lose a living call |
+| Finish the tails on the base | That may be a client, or have another version |
+| Leave only if the callee is on another node | The owner is known only after the frame has ended. And at 8 nodes half of the plans have a hop within a node, whose frames would both stay |
+| Use the list of JDK methods that the proof of plain classes has | That says what a method changes and whether the outside sees it. It has `now()`, the default locale, and the collections' interfaces. A tail needs to know that an answer is the same in every process, and no line there says so |
+
+## What it did to the tests
+
+A dozen tests paused a frame in its object by making a wait its last statement. Those frames now left. One test failed, rightly: its frame had saved its write as it left, so nothing could erase it.
+The others passed, and no longer tested what they were for. `Staying.here()` keeps such a frame in place.

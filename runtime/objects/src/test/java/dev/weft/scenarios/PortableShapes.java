@@ -11,7 +11,13 @@ import java.util.Optional;
 import java.util.function.IntSupplier;
 
 /** For {@code PortabilityTest}, which judges each method of {@link Leaves} and {@link Stays} from its first call of a {@link Far} on. */
-@SuppressWarnings({"UnusedMethod", "UnusedVariable", "ReferenceEquality", "StringCaseLocaleUsage", "JavaTimeDefaultTimeZone"})
+@SuppressWarnings({
+    "UnusedMethod",
+    "UnusedVariable",
+    "ReferenceEquality",
+    "StringCaseLocaleUsage",
+    "JavaTimeDefaultTimeZone"
+})
 final class PortableShapes {
     private static int perNode;
 

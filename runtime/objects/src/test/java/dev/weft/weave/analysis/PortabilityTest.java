@@ -2,24 +2,17 @@ package dev.weft.weave.analysis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weft.Shared;
 import dev.weft.values.bytecode.Listing;
 import dev.weft.values.bytecode.Operands;
 import dev.weft.weave.hierarchy.Ancestors;
 import dev.weft.weave.hierarchy.Hierarchy;
-import java.io.Serializable;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.instruction.InvokeInstruction;
-import java.math.BigDecimal;
-import java.math.RoundingMode;
-import java.time.Duration;
-import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

@@ -1,7 +1,5 @@
 package dev.weft.thread.tools;
 
-import dev.weft.thread.message.Tail;
-import dev.weft.thread.head.Journey;
 import dev.weft.inspect.Births;
 import dev.weft.inspect.CallTime;
 import dev.weft.inspect.HotObject;
@@ -16,9 +14,11 @@ import dev.weft.model.ThreadId;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.SlicedScan;
+import dev.weft.thread.head.Journey;
 import dev.weft.thread.head.Outcall;
 import dev.weft.thread.interrupt.Interrupts;
 import dev.weft.thread.message.Interrupt;
+import dev.weft.thread.message.Tail;
 import dev.weft.thread.metrics.Meters;
 import dev.weft.thread.migration.Migration;
 import dev.weft.thread.state.Death;

@@ -284,6 +284,10 @@ class TerminationEchoModelTest {
         private long monitors;
         private boolean freed;
         private final boolean travels;
+
+        /** A member that seldom gets a turn once the thread has died, or 0. A search has many steps that must all come before one of its. */
+        private final long laggard;
+
         private boolean hasFollowedAPointer;
 
         /** Set once the head has died on a member. From then on its list may stand in for the unknown monitors. */
@@ -294,6 +298,7 @@ class TerminationEchoModelTest {
             this.random = new SplittableRandom(seed);
             this.omitted = omitted;
             movesLeft = random.nextInt(1, 25);
+            laggard = travels ? random.nextInt(MEMBERS + 1) : 0;
             for (long id = 1; id <= MEMBERS; id++) {
                 members.add(new Member(id));
             }
@@ -333,11 +338,21 @@ class TerminationEchoModelTest {
         }
 
         private List<Runnable> steps() {
+            List<Runnable> others =
+                    laggard != 0 && random.nextInt(16) > 0 && anyHasDied() ? stepsBut(laggard) : List.of();
+            return others.isEmpty() ? stepsBut(0) : others;
+        }
+
+        private boolean anyHasDied() {
+            return members.stream().anyMatch(member -> member.part != null && member.part.echo != null);
+        }
+
+        private List<Runnable> stepsBut(long idle) {
             List<Runnable> steps = new ArrayList<>();
-            members.forEach(member -> member.addSteps(steps));
+            members.stream().filter(member -> member.self != idle).forEach(member -> member.addSteps(steps));
             links.forEach((link, queue) -> {
                 Member to = members.get((int) (link % 10) - 1);
-                if (!queue.isEmpty() && !to.crashed && to.fence >= queue.element().fence) {
+                if (!queue.isEmpty() && !to.crashed && to.self != idle && to.fence >= queue.element().fence) {
                     steps.add(() -> to.receive(link / 10, queue.remove().message));
                 }
             });

@@ -6,6 +6,8 @@ import dev.weft.controller.quorum.Consensus.Position;
 import dev.weft.controller.quorum.Consensus.RaftInstance;
 import dev.weft.controller.quorum.Consensus.Saved;
 import dev.weft.controller.quorum.Consensus.Standing;
+import dev.weft.controller.state.Command;
+import dev.weft.controller.state.LogEntry;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Consensus as an oracle: an entry commits when the leader is in touch with a majority of the voters, and reaches each
@@ -35,6 +38,15 @@ final class FakeLog {
 
     FakeLog(World world) {
         this.world = world;
+    }
+
+    /** All that have been committed. */
+    List<Command> commands() {
+        return logs.values().stream()
+                .flatMap(log -> log.entries.stream())
+                .map(LogEntry::read)
+                .flatMap(entry -> entry instanceof LogEntry.Batch batch ? batch.commands().stream() : Stream.empty())
+                .toList();
     }
 
     void wedge(int index) {

@@ -3,6 +3,7 @@ package dev.weft.controller.lease;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.controller.lease.FakeCluster.Member;
+import dev.weft.controller.state.Command;
 import dev.weft.membership.protocol.Departure;
 import dev.weft.model.ThreadId;
 import java.util.List;
@@ -135,6 +136,22 @@ class SlowLoopsTest {
         world.run(12_000);
         assertThat(cluster.status().evictions()).isEmpty();
         world.await(5_000, () -> a.view().members().size() == 3);
+    }
+
+    @Test
+    void repairsWaitAfterAMassLossUntilNodesHaveStoppedComingBack() {
+        List<Member> lost = IntStream.range(0, 16)
+                .mapToObj(i -> cluster.node("n" + i, "m" + i))
+                .toList();
+        cluster.settle();
+        lost.forEach(member -> member.host.kill());
+        world.await(4_000, () -> a.view().members().size() == 3);
+        world.run(8_000);
+        cluster.node("n0", "m0");
+        world.run(8_000);
+        assertThat(cluster.log.commands()).doesNotContain(new Command.ResumeRepairs());
+        world.run(3_000);
+        assertThat(cluster.log.commands()).containsOnlyOnce(new Command.ResumeRepairs());
     }
 
     @Test

@@ -36,7 +36,7 @@ The same two places look at its voucher, so a blanket that lapses does nothing t
 
 ## What is left
 
-- A frame in a method with any `catch` or `finally` is not dormant, and nor are the frames further in quiet. Those threads take the old way, in slices, and the barrier waits for them.
+- A frame whose call lies in a `try` is not dormant, and the frames further in must ask it. Those threads take the old way, in slices, and the barrier waits for them.
 - An origin spends about 45 µs on each error, mostly in waking a parked stack that has to be deoptimised. So tens of thousands of errors on one origin take longer than 5 s.
 
 ## Mass cancels

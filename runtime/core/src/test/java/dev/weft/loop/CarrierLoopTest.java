@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -350,6 +351,37 @@ class CarrierLoopTest {
         });
         ended.await();
         assertThat(sawOverload.get()).isGreaterThan(count / 4);
+    }
+
+    @Test
+    void aBacklogOfInterruptsThatAreLateAlreadyGivesOtherThreadsFrequentTurns() throws Exception {
+        int count = 4_000;
+        AtomicInteger ran = new AtomicInteger();
+        CountDownLatch halfHaveRun = new CountDownLatch(count / 2);
+        loop.execute(() -> {
+            for (int i = 0; i < count; i++) {
+                Runnable unwinding = () -> {
+                    for (long start = System.nanoTime(); System.nanoTime() - start < 200_000; ) {
+                        Thread.onSpinWait();
+                    }
+                    ran.incrementAndGet();
+                    halfHaveRun.countDown();
+                };
+                loop.newThread(unwinding, new InterruptedBy(1)).start();
+            }
+        });
+        halfHaveRun.await();
+        int[] passedBy = new int[9];
+        for (int i = 0; i < passedBy.length; i++) {
+            CompletableFuture<Integer> passed = new CompletableFuture<>();
+            loop.execute(() -> {
+                int before = ran.get();
+                start(() -> passed.complete(ran.get() - before));
+            });
+            passedBy[i] = passed.get();
+        }
+        Arrays.sort(passedBy);
+        assertThat(passedBy[passedBy.length / 2]).isLessThan(20);
     }
 
     @Test

@@ -19,6 +19,9 @@ public final class Closing {
 
     private static final long CANCELS_LIMIT_NANOS = 5_000 * Limits.MILLI;
 
+    /** Cancels that wait for their window leave at 4,000 a second even if none is answered. */
+    private static final long HELD_CANCELS_LIMIT_NANOS = 300_000 * Limits.MILLI;
+
     private final Loop loop;
     private final CurrentIncarnation current;
 
@@ -49,17 +52,26 @@ public final class Closing {
 
     /** Waits briefly, and returns whether every thread is out of all shared calls and monitors. */
     public boolean awaitOut() {
-        return awaitNone(ThreadSegment::isInside);
+        return awaitNone(Closing::mayRunInside);
     }
 
     /** Runs the action once every thread is out. If that takes long, this returns first. */
     public void whenOut(Runnable action) {
-        whenNone(ThreadSegment::isInside, action);
+        whenNone(Closing::mayRunInside, action);
     }
 
     /** As {@link #whenOut}, once the started threads have ended too. */
     public void whenEnded(Runnable action) {
-        whenNone(ThreadSegments::runs, action);
+        whenNone(segment -> !hasDiedDormant(segment) && ThreadSegments.runs(segment), action);
+    }
+
+    private static boolean mayRunInside(ThreadSegment segment) {
+        return !hasDiedDormant(segment) && segment.isInside();
+    }
+
+    private static boolean hasDiedDormant(ThreadSegment segment) {
+        Death death = segment.death();
+        return death != null && death.wasDormant;
     }
 
     private void whenNone(Predicate<ThreadSegment> awaited, Runnable action) {
@@ -77,13 +89,8 @@ public final class Closing {
 
     /** A cancel is followed up only while its sender's process lives. */
     public void awaitCancels() {
-        var _ = awaitEndOf(
-                () -> {
-                    try (var _ = loop.lock()) {
-                        return current.isCancelling();
-                    }
-                },
-                CANCELS_LIMIT_NANOS);
+        var _ = awaitEndOf(() -> underLock(current::holdsCancelsBack), HELD_CANCELS_LIMIT_NANOS);
+        var _ = awaitEndOf(() -> underLock(current::isCancelling), CANCELS_LIMIT_NANOS);
     }
 
     private boolean awaitNone(Predicate<ThreadSegment> awaited) {
@@ -104,8 +111,12 @@ public final class Closing {
     }
 
     private boolean any(Predicate<ThreadSegment> test) {
+        return underLock(() -> current.anyThread(test));
+    }
+
+    private boolean underLock(BooleanSupplier condition) {
         try (var _ = loop.lock()) {
-            return current.anyThread(test);
+            return condition.getAsBoolean();
         }
     }
 }

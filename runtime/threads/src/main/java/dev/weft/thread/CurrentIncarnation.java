@@ -81,6 +81,10 @@ final class CurrentIncarnation {
                 || (wiring != null && wiring.segments().stream().anyMatch(test));
     }
 
+    boolean holdsCancelsBack() {
+        return wiring != null && wiring.threadParts().interrupts().holdsCancelsBack();
+    }
+
     boolean isCancelling() {
         ThreadParts parts = wiring != null ? wiring.threadParts() : last;
         return parts != null && parts.interrupts().isCancelling();

@@ -44,7 +44,7 @@ class DormantTest {
 
     @Test
     void theBarrierWaitsForNoneOfThem() {
-        park(CROWD, 0, 60_000);
+        park(CROWD, FramePath.HAS_HANDLER, 60_000); // it does not cover the wait
         node.underLock(wiring -> {
             node.reports.clear();
             node.evictPeer();
@@ -58,7 +58,7 @@ class DormantTest {
 
     @Test
     void itWaitsForOneWithAHandler() {
-        park(1, FramePath.HAS_HANDLER, 60_000);
+        park(1, FramePath.HAS_HANDLER | FramePath.IS_GUARDED, 60_000);
         node.underLock(wiring -> {
             node.reports.clear();
             node.evictPeer();

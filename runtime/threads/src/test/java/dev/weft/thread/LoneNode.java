@@ -525,6 +525,10 @@ final class LoneNode implements AutoCloseable {
         toPeer.clear();
     }
 
+    <T> List<T> sent(Class<T> type) {
+        return toPeer.stream().filter(type::isInstance).map(type::cast).toList();
+    }
+
     boolean hasSent(Class<?> type) {
         return toPeer.stream().anyMatch(type::isInstance);
     }

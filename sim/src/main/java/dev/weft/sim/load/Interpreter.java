@@ -129,7 +129,11 @@ final class Interpreter {
         boolean needsStack = !step.plan.alwaysTravels && (step.plan.id + step.id) % (step.plan.travels ? 6 : 3) == 0;
         long path = FramePath.FIRST_PATH | (needsStack ? FramePath.NEEDS_STACK : 0);
         frame.offerPath(
-                path | (step.plan.hasFinallyBlocks || hasHandler(frame, step) ? FramePath.HAS_HANDLER : 0), null);
+                path
+                        | (step.plan.hasFinallyBlocks || hasHandler(frame, step)
+                                ? FramePath.HAS_HANDLER | FramePath.IS_GUARDED
+                                : 0),
+                null);
         return frame.canUnwind();
     }
 

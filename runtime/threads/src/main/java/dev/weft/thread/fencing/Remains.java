@@ -18,10 +18,15 @@ final class Remains {
 
     private static final long STEP_NANOS = 10 * Limits.MILLI;
 
+    /** After so many steps in which none has left, those that are under way are taken to be held up, and others begin. */
+    private static final int PATIENT_STEPS = 10;
+
     private final Loop loop;
     private final Consumer<ThreadSegment> onLeft;
     private final ArrayDeque<ThreadSegment> waiting = new ArrayDeque<>();
     private final List<ThreadSegment> leaving = new ArrayList<>();
+    private int room = AT_ONCE;
+    private int idleSteps;
 
     /** @param onLeft gets each segment once its frames have left */
     Remains(Loop loop, Consumer<ThreadSegment> onLeft) {
@@ -41,6 +46,10 @@ final class Remains {
         List<ThreadSegment> left =
                 leaving.stream().filter(segment -> !segment.isInside()).toList();
         leaving.removeIf(segment -> !segment.isInside());
+        idleSteps = left.isEmpty() ? idleSteps + 1 : 0;
+        room = leaving.isEmpty() || idleSteps % PATIENT_STEPS == PATIENT_STEPS - 1
+                ? AT_ONCE
+                : Math.min(AT_ONCE, room + left.size());
         fill();
         if (!leaving.isEmpty()) {
             loop.schedule(STEP_NANOS, this::step);
@@ -49,7 +58,7 @@ final class Remains {
     }
 
     private void fill() {
-        while (leaving.size() < AT_ONCE && !waiting.isEmpty()) {
+        for (; room > 0 && !waiting.isEmpty(); room--) {
             ThreadSegment segment = waiting.remove();
             leaving.add(segment);
             segment.rouse();

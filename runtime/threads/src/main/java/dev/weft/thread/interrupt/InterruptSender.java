@@ -237,6 +237,10 @@ final class InterruptSender {
         messenger.send(origin, Lane.URGENT, sent.interrupt.on(Leg.TO_CHAIN));
     }
 
+    boolean holdsCancelsBack() {
+        return !held.isEmpty();
+    }
+
     boolean isCancelling() {
         return !orphans.isEmpty() || openCancels().findAny().isPresent();
     }

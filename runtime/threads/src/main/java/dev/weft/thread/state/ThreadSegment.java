@@ -123,7 +123,7 @@ public final class ThreadSegment extends SegmentHead {
 
     /** Whether the frame, which is in a call, would run none of the application's code on any thread if that failed. */
     private static boolean isQuiet(Frame frame) {
-        return !frame.mayCatch() && frame.tasks() == FrameTasks.NONE && !FrameLocks.mayExcludeOthers(frame);
+        return !frame.mayRunHandler() && frame.tasks() == FrameTasks.NONE && !FrameLocks.mayExcludeOthers(frame);
     }
 
     /** Whether no part of the thread, from its origin up to this one, would run in a shared call or monitor if it died in its present call. */

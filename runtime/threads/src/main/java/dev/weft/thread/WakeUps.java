@@ -25,6 +25,7 @@ import dev.weft.timers.WakeUpKey;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +111,14 @@ final class WakeUps implements TimerHost {
     public boolean isLoaded(Ref object) {
         ResidentObject resident = residents.get(object);
         return resident != null && resident.body() != null && resident.maker() == null;
+    }
+
+    @Override
+    public int heapBytes(Ref object, int most) {
+        ResidentObject resident = Objects.requireNonNull(residents.get(object));
+        byte[] state = resident.state();
+        return app.lifecycle().heapBytes(Objects.requireNonNull(resident.body()), most)
+                + (state == null ? 0 : state.length);
     }
 
     @Override

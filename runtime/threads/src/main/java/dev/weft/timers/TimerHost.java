@@ -24,6 +24,9 @@ public interface TimerHost {
     /** Whether the object's body is in this node's heap. Under the loop lock. */
     boolean isLoaded(Ref object);
 
+    /** What a loaded object takes of the heap, up to about that much. Under the loop lock. */
+    int heapBytes(Ref object, int most);
+
     /** Whether the heap can take so much more. Under the loop lock. */
     boolean hasRoomFor(long bytes);
 

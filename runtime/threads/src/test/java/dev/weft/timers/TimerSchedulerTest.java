@@ -50,6 +50,22 @@ class TimerSchedulerTest {
         assertThat(node.visits).hasSize(100);
     }
 
+    @Test
+    void aBodyThatIsMeasuredLeavesRoomForMore() {
+        node.savedBytes = 200_000;
+        node.freeBytes = 0;
+        long share = Runtime.getRuntime().maxMemory() / 6 / (32L * node.savedBytes);
+        for (int i = 0; i < share + 10; i++) {
+            add("book " + i, new WakeUp(0, "", i));
+        }
+        node.pass(1_000);
+        assertThat(node.visits).hasSize((int) share);
+
+        node.hasLoaded = true;
+        node.pass(1_000);
+        assertThat(node.visits).hasSize((int) share + 10);
+    }
+
     /** stress/07 */
     @Test
     void theWatchOfALivingThreadLapses() {
@@ -136,6 +152,11 @@ class TimerSchedulerTest {
         @Override
         public boolean isLoaded(Ref object) {
             return hasLoaded;
+        }
+
+        @Override
+        public int heapBytes(Ref object, int most) {
+            return savedBytes;
         }
 
         @Override

@@ -73,6 +73,7 @@ enum Scenario {
     SETTLED_COMES_LATE(8, scripts -> scripts.travels().settledComesLate()),
     SHORT_LAPSE(40, Scripts::shortLapse),
     CONTROLLERS_FREEZE(12, scripts -> scripts.lapses().controllersFreeze()),
+    EVERYTHING_FREEZES(5, scripts -> scripts.lapses().everythingFreezes()),
     LOOPS_ARE_SLOW(5, scripts -> scripts.lapses().loopsAreSlow()),
     EVICTED_AND_NOT_TOLD(5, scripts -> scripts.lapses().evictedAndNotTold()),
     COLD_RETURN(40, Scripts::coldReturn);

@@ -258,6 +258,7 @@ class SimulationTest {
     @Test
     void frozenControllersCostAPauseAndNoRejoin() throws InterruptedException {
         assertPasses(8, Scenario.CONTROLLERS_FREEZE);
+        assertPasses(8, Scenario.EVERYTHING_FREEZES);
     }
 
     @Test

@@ -86,6 +86,11 @@ final class ViewFeed {
 
     void follow(@Nullable ClusterState state, Session session, ToController.Follow follow) {
         session.follows = follow.by();
+        if (follow.have() >= session.sentEpoch) {
+            // Its receipt may have been dropped while this loop was behind.
+            session.unconfirmedBytes = 0;
+            release(session);
+        }
         session.sentEpoch = Math.max(session.sentEpoch, follow.have());
         session.wantedEpoch = Math.max(session.wantedEpoch, follow.want());
         if (follow.insists()) {

@@ -155,6 +155,16 @@ class SlowLoopsTest {
     }
 
     @Test
+    void aMemberThatGetsGrantsButNoViewsDoesNotHoldUpTheBarrierForEver() {
+        long old = a.client.self();
+        a.host.longestFrame = 100;
+        IntStream.range(0, 20).forEach(thread -> b.condemn(new ThreadId(1, thread)));
+        world.await(6_500, () -> b.view().member(old) == null);
+        assertThat(b.view().describeGone(old)).contains("view did not reach it");
+        world.await(3_000, b::isStable);
+    }
+
+    @Test
     void onlyAFewMembersAtATimeGoForBrokenLinks() {
         List<Member> clients = IntStream.range(0, 30)
                 .mapToObj(i -> cluster.client("x" + i, "app"))

@@ -108,6 +108,9 @@ final class World {
         long bytesSent;
         long dials;
 
+        /** A longer frame never reaches it, and holds up those behind it. */
+        int longestFrame = Integer.MAX_VALUE;
+
         /** A cold process on a busy machine is slow to shake hands, and to get round to what it receives. */
         long handshakeMillis;
 
@@ -294,6 +297,7 @@ final class World {
         End other;
         long opensAt;
         boolean wasAccepted;
+        boolean isClogged;
         boolean closed;
 
         End(Part part, Network.Receiver receiver) {
@@ -308,7 +312,8 @@ final class World {
             byte[] copy = Arrays.copyOfRange(frame, offset, offset + length);
             host.framesSent++;
             host.bytesSent += length;
-            if (!closed) {
+            isClogged |= length > other.host.longestFrame;
+            if (!closed && !isClogged) {
                 transmit(() -> other.receiver.received(new In(copy)));
             }
         }

@@ -44,6 +44,16 @@ public final class LapseScripts {
         });
     }
 
+    /** Every process freezes at once, as when their hosts are paused. Nobody is evicted, and no parked call fails. */
+    public void everythingFreezes() {
+        cluster.members.forEach(scripts::mustStay);
+        List<Plan> plans = sleepers();
+        faults.after(timeline.between(3 * SECOND, 5 * SECOND), () -> {
+            cluster.hosts.forEach(host -> scripts.pause(host, 8 * SECOND));
+            faults.after(14 * SECOND, () -> expectRunning(plans));
+        });
+    }
+
     /** Every main loop takes one turn that is longer than a lease, the controllers' far longer. No lease lapses. */
     public void loopsAreSlow() {
         cluster.members.forEach(scripts::mustStay);

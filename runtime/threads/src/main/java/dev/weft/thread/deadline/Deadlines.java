@@ -102,7 +102,7 @@ public final class Deadlines {
         this.pauses = pauses;
         peers = new Peers(local, pauses);
         rests = new Rests(local, segments, peers, watch -> watches.put(watch.segment, watch));
-        cutOff = new CutOff(local, segments);
+        cutOff = new CutOff(local, segments, pauses);
         nearScan = SlicedScan.goingFirst(local.loop, this::examineNear, () -> {});
         sweep = new SlicedScan<>(local.loop, this::forgetIfOver, () -> {});
         joinedNanos = local.loop.nanoTime();

@@ -10,7 +10,15 @@ The design is in [travel](../docs/internals/travel.md), and a frame's form in [a
 
 ## Measured
 
-MEASURED
+`bench peak --rate 7700 --kill-node --seconds 30 --warmup 30`, with 8 nodes on 11 vCPUs of a shared AMD EPYC that had other load. It is one run of each, in turn, on one build, so the times are only a hint.
+Without travel is that build less the line of `Member` that calls `letFramesTravelTo`.
+
+| | failed plans | slowest error, s | back at the full rate, s | p50, p99, ms | CPU a plan, µs |
+| --- | --- | --- | --- | --- | --- |
+| without | 18,809 | 1.7 | 7.0 | 17.1, 37.5 | 979 |
+| with | 6,885 | 1.0 | 2.8 | 14.7, 35.3 | 864 |
+
+Every counter was right in both. About 7,000 is the limit, since 23% of the plans have their shipment or their quote on the lost node.
 
 ## What a prototype tried
 
@@ -44,12 +52,20 @@ With only the last call, the way out is the same as before, hop for hop, and onl
 | flaw | found by | now |
 | --- | --- | --- |
 | A dead base did not ask its first target again, if the call had come back to that. It could free its monitors under the running head | reading; the model confirms it | it goes by the hop, not by the member |
-| A member that saw a pointer's next member and its base go in one view forgot the pointer. But the base may have reported the first eviction, and the barrier could end for that alone | the same | it keeps the lost locks until the base's barrier ends |
+| A member that saw a pointer's next member and its base go in one view forgot the pointer. But the base may have reported the first eviction, and the barrier could end for that alone | reading; `base_lost_unseen` confirms it | it keeps the lost locks until the base's barrier ends |
 | A base released a pointer in doubt only once its thread had stopped, so a stuck handler kept all of a lost node's locks even when the head could name its own | reading | it also does once the view has its own list |
 | A call that had made another call never settled, since only the head reported | known | each member settles the calls that it has, and `Known` follows the calls |
 | A frame that had taken a permit could leave, and so count as having returned | reading the tests of permits | it stays |
 | `List`, `Iterator` and `getMessage` were taken to be free, but an application can implement them | known | no method that can be overridden is |
 | Each dead thread sent a `Trace` and awaited an answer, for every open call | reading | a target that has the call sends none, since its answer to the echo follows |
+
+## What this design had wrong at first
+
+| flaw | found by | now |
+| --- | --- | --- |
+| A dead base took a doubt with its own call's hop for news. But a call begins with the hop at which the last one ended, so that could be the earlier call's pointer. The search then ended, and a monitor could be freed under the head | the model, in one seed of ten million. 6,000 seeds of the simulation and 200,000 of the model had passed | an equal hop counts only with the same member. One member of the model now lags after a death, and 20 million seeds pass |
+| The model seemed to need the rule for two evictions in one view, but its failing seed was that flaw's | fixing that | a scenario shows the rule. A run without a rule proves something only if the same seed passes with it |
+| A tail ran a class's initialiser on the node where it ended, and the frame's own node went without | comparing programs with a plain JVM | the initialisers must be free too |
 
 ## Not chosen
 

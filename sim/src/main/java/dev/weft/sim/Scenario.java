@@ -66,6 +66,7 @@ enum Scenario {
     PASSED_NODE_LOST(8, scripts -> scripts.travels().passedNodeLost()),
     HEAD_LOST_UNSETTLED(8, scripts -> scripts.travels().headLostUnsettled()),
     BASE_FAILS_A_POINTER(8, scripts -> scripts.travels().baseFailsAPointer()),
+    BASE_LOST_UNSEEN(8, scripts -> scripts.travels().baseLostUnseen()),
     STALE_POINTER(8, scripts -> scripts.travels().stalePointer()),
     PASSED_LOST_UNSETTLED(8, scripts -> scripts.travels().passedLostUnsettled()),
     DEATH_FOLLOWS_POINTERS(8, scripts -> scripts.travels().deathFollowsPointers()),

@@ -84,6 +84,7 @@ class SimulationTest {
     void aPointerKeepsTheMonitorsOfALostHeadForTheFramesFurtherOut() throws InterruptedException {
         assertPasses(4, Scenario.HEAD_LOST_UNSETTLED);
         assertPasses(20, Scenario.BASE_FAILS_A_POINTER);
+        assertPasses(8, Scenario.BASE_LOST_UNSEEN);
     }
 
     @Test

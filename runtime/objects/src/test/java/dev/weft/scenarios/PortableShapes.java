@@ -40,6 +40,24 @@ final class PortableShapes {
         }
     }
 
+    static class Registering {
+        static {
+            perNode++;
+        }
+
+        static int twice(int number) {
+            return 2 * number;
+        }
+    }
+
+    static final class BelowRegistering extends Registering {}
+
+    enum Timed {
+        ONLY;
+
+        final long since = System.nanoTime();
+    }
+
     static class Open {
         int count;
 
@@ -124,6 +142,13 @@ final class PortableShapes {
             return mode == Mode.SEA ? 1 : mode.ordinal();
         }
 
+        int switched(Far far) {
+            return switch (far.get(Mode.AIR)) {
+                case AIR -> 1;
+                default -> 2;
+            };
+        }
+
         Object containers(Far far) {
             int price = far.price();
             return Optional.of(List.of(price));
@@ -194,6 +219,20 @@ final class PortableShapes {
             } finally {
                 perNode++;
             }
+        }
+
+        int initialiserOfAHelper(Far far) {
+            return Registering.twice(far.price());
+        }
+
+        Object initialiserOfASuperclass(Far far) {
+            far.price();
+            return new BelowRegistering();
+        }
+
+        Object initialiserOfAnEnum(Far far) {
+            far.price();
+            return Timed.ONLY;
         }
 
         long clock(Far far) {

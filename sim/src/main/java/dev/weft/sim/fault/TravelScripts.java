@@ -99,6 +99,26 @@ public final class TravelScripts {
         });
     }
 
+    /** The same, but the pointer's node misses both evictions, and then hears of them in one view. The base has reported the first. */
+    public void baseLostUnseen() {
+        whenCalm(() -> {
+            holdBack(last, base, 9 * SECOND);
+            stuckToBase().pass(first, second).lock(last).work(20 * SECOND).start(origin);
+            faults.after(300 * MILLI, () -> {
+                MemberHost deaf = scripts.owner(second);
+                MemberHost lostLater = scripts.owner(base);
+                faults.strike(
+                        Fault.LINK,
+                        List.of(deaf),
+                        SECOND,
+                        () -> cluster.wires.cut((from, to) -> to == deaf && cluster.controllers.contains(from)));
+                kill(last);
+                expectToWait(last);
+                faults.after(timeline.between(800 * MILLI, 950 * MILLI), () -> scripts.kill(lostLater, 3 * SECOND));
+            });
+        });
+    }
+
     /** A pointer has outlived its call when its next member is lost, and the base is in its next call. */
     public void stalePointer() {
         whenCalm(() -> {

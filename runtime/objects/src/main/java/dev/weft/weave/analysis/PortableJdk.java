@@ -24,7 +24,7 @@ final class PortableJdk {
             java/lang/String\\.(length|isEmpty|isBlank|charAt|hashCode|compareTo|startsWith|endsWith|substring|indexOf|concat|\
             trim|strip|repeat|toString|valueOf)|java/lang/StringBuilder\\.(<init>|append|length|toString)|\
             java/util/Optional(Int|Long|Double)?\\.(of|empty|isPresent|isEmpty|get|getAs\\w+|orElse)|\
-            java/lang/(Object|Record|Throwable)\\.<init>|java/(lang|util)/\\w*(Exception|Error)\\.<init>""";
+            java/lang/(Object|Record|Enum|Throwable)\\.<init>|java/(lang|util)/\\w*(Exception|Error)\\.<init>""";
 
     /** By class, name and descriptor. These only keep or compare their arguments, whatever those are. */
     private static final String ON_ANYTHING = """

@@ -46,12 +46,12 @@ class PortabilityTest {
     @Test
     void codeThatOnlyComputesIsFree() {
         assertThat(methods("Leaves", false)).isEmpty();
-        assertThat(methods("Leaves", true)).hasSize(7);
+        assertThat(methods("Leaves", true)).hasSize(8);
     }
 
     @Test
     void codeThatCouldTellOneNodeFromAnotherIsNot() {
         assertThat(methods("Stays", true)).isEmpty();
-        assertThat(methods("Stays", false)).hasSize(27);
+        assertThat(methods("Stays", false)).hasSize(30);
     }
 }

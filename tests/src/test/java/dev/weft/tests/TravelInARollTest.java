@@ -2,10 +2,8 @@ package dev.weft.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weft.local.ClusterSpec;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.Programs;
-import dev.weft.tests.harness.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -75,17 +73,24 @@ class TravelInARollTest {
     @Test
     void noThreadFailsAndEachFrameEndsInItsOwnVersion() throws Exception {
         Path first = version(1);
-        try (TestCluster cluster = TestCluster.start("travel-roll", ClusterSpec.of(4, List.of(first)));
-                Command load = Programs.java(
-                        List.of(Programs.agent(), "-cp", Programs.classPath(first)),
-                        "App",
-                        cluster.dir().toString())) {
-            load.awaitLine("running");
-            try (Command roll = Command.weft("cluster", "roll", "--dir", cluster.dir(), "--app", version(2))) {
-                roll.awaitSuccess();
+        Path cluster = dir.resolve("cluster");
+        try {
+            weft("cluster", "up", "--dir", cluster, "--nodes", 4, "--app", first);
+            List<String> options = List.of(Programs.agent(), "-cp", Programs.classPath(first));
+            try (Command load = Programs.java(options, "App", cluster.toString())) {
+                load.awaitLine("running");
+                weft("cluster", "roll", "--dir", cluster, "--app", version(2));
+                load.send("stop");
+                assertThat(load.awaitSuccess()).contains("uncounted visits: 0");
             }
-            load.send("stop");
-            assertThat(load.awaitSuccess()).contains("uncounted visits: 0");
+        } finally {
+            weft("cluster", "down", "--dir", cluster);
+        }
+    }
+
+    private static void weft(Object... arguments) throws InterruptedException {
+        try (Command command = Command.weft(arguments)) {
+            command.awaitSuccess();
         }
     }
 }

@@ -70,7 +70,9 @@ public final class ChangeWatcher implements FrameReports.Observer {
                     calls.removeIf(frame -> !frame.onlyReads());
                     resident.endPlain();
                 }
-                watchCalls(app, resident, calls);
+                if (!ContainerUpdates.anyLocksItsContainer(resident)) {
+                    watchCalls(app, resident, calls);
+                }
             });
         }
     }

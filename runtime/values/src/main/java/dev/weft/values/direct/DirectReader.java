@@ -107,7 +107,7 @@ final class DirectReader implements ReadContext {
     }
 
     private String readString() {
-        String text = (String) Objects.requireNonNull(StringLiterals.canonical(Text.read(in)));
+        String text = StringLiterals.read(in);
         if (text.length() >= Tag.LONG_STRING) {
             longStrings = longStrings == null ? new ArrayList<>() : longStrings;
             longStrings.add(text);

@@ -65,6 +65,6 @@ abstract class FlatCodec {
 
     /** For a tag up to {@link Tag#STRING}. */
     static @Nullable Object readScalar(int tag, In in) {
-        return tag == Tag.STRING ? StringLiterals.canonical(Text.read(in)) : Scalars.read(tag, in);
+        return tag == Tag.STRING ? StringLiterals.read(in) : Scalars.read(tag, in);
     }
 }

@@ -1,5 +1,6 @@
 package dev.weft.values.format;
 
+import dev.weft.wire.Bytes;
 import dev.weft.jdk.JdkField;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
@@ -45,6 +46,20 @@ public final class Text {
         out.reserve(2 * length);
         chars(out.array(), at, length).put(text);
         out.truncate(at + 2 * length);
+    }
+
+    /** Reads the head of a string. Gives its length if it has a byte for each character, and else -1. */
+    public static int latin1Length(In in) {
+        int head = in.count();
+        return (head & 1) == 0 ? head >>> 1 : -1;
+    }
+
+    /** True only if those bytes, which follow such a head, are the text. */
+    public static boolean hasBytes(String text, byte[] bytes, int from, int length) {
+        byte[] own = (byte[]) VALUE.get(text);
+        return own.length == length
+                && (byte) CODER.get(text) == LATIN_1
+                && Bytes.sharedLength(bytes, from, length, own) == length;
     }
 
     public static String read(In in) {

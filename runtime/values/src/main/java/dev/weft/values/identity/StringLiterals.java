@@ -1,5 +1,8 @@
 package dev.weft.values.identity;
 
+import dev.weft.values.format.Text;
+import dev.weft.wire.In;
+import dev.weft.model.Ref;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,12 +16,38 @@ public final class StringLiterals {
     /** Spares most strings the JVM's table. Threads race to fill it, and any string that they find in it is interned. */
     private static final @Nullable String[] RECENT = new String[1 << 12];
 
+    /** The same, by a hash of the bytes that they were read from. A string that is found here need not even be made. */
+    private static final @Nullable String[] READ = new String[1 << 12];
+
     private StringLiterals() {}
+
+    /** Reads a string that {@link Text} has written, and gives it as {@link #canonical} does. */
+    public static String read(In in) {
+        int start = in.position();
+        int length = Text.latin1Length(in);
+        if (length < 0 || length > MAX_LENGTH) {
+            in.rewind(start);
+            return canonical(Text.read(in));
+        }
+        int from = in.skip(length);
+        int place = (int) Ref.hash(in.array(), from, from + length) & (READ.length - 1);
+        String known = READ[place];
+        if (known == null || !Text.hasBytes(known, in.array(), from, length)) {
+            in.rewind(start);
+            known = canonical(Text.read(in));
+            READ[place] = known;
+        }
+        return known;
+    }
 
     /** The interned string, if the value is a short one, and else the value itself. */
     public static @Nullable Object canonical(@Nullable Object value) {
-        if (!(value instanceof String text) || text.length() > MAX_LENGTH) {
-            return value;
+        return value instanceof String text ? canonical(text) : value;
+    }
+
+    private static String canonical(String text) {
+        if (text.length() > MAX_LENGTH) {
+            return text;
         }
         int place = text.hashCode() & (RECENT.length - 1);
         String known = RECENT[place];

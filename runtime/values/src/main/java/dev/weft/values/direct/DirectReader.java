@@ -189,10 +189,15 @@ final class DirectReader implements ReadContext {
     }
 
     void readParts(@Nullable Object[] parts) {
-        for (int i = 0; i < parts.length; i++) {
-            owed--;
+        for (int next = 0; next < parts.length; ) {
             int tag = in.count();
-            parts[i] = tag < Tag.STRING ? Scalars.read(tag, in) : read(tag);
+            owed--;
+            parts[next++] = tag == Tag.STRING ? readString() : read(tag);
+            if (tag < Tag.STRING) {
+                int after = Scalars.readNumbers(parts, next, in);
+                owed -= after - next;
+                next = after;
+            }
         }
     }
 

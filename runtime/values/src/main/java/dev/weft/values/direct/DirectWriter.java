@@ -110,10 +110,14 @@ final class DirectWriter implements WriteContext {
     /** Writes how many there are, and then each. */
     void writeParts(@Nullable Object[] parts) {
         Out to = out.varint(parts.length);
-        for (Object part : parts) {
-            if (mayMeetCompared || !Scalars.write(part, to)) {
+        for (int next = 0; next < parts.length; ) {
+            Object part = parts[next];
+            boolean isNumber = !mayMeetCompared && (part instanceof Long || part instanceof Integer);
+            int after = isNumber ? Scalars.writeNumbers(parts, next, to) : next;
+            if (after == next && (mayMeetCompared || !Scalars.write(part, to))) {
                 write(part);
             }
+            next = Math.max(after, next + 1);
             NeedsWalk.unless(to.size() <= end);
         }
     }

@@ -46,4 +46,51 @@ public final class Scalars {
             default -> Text.read(in);
         };
     }
+
+    /**
+     * Writes the longs and ints that begin at that index, for as long as the buffer has room. Returns the index of the first other
+     * value. A collection is often a row of those, and this loop needs no call.
+     */
+    public static int writeNumbers(@Nullable Object[] values, int from, Out out) {
+        byte[] bytes = out.array();
+        int at = out.size();
+        int next = from;
+        for (; next < values.length && at < bytes.length - Long.BYTES; next++) {
+            Object value = values[next];
+            if (value instanceof Long number) {
+                bytes[at] = Tag.LONG;
+                Bytes.setI64(bytes, at + 1, number);
+                at += 1 + Long.BYTES;
+            } else if (value instanceof Integer number) {
+                bytes[at] = Tag.INT;
+                Bytes.setI32(bytes, at + 1, number);
+                at += 1 + Integer.BYTES;
+            } else {
+                break;
+            }
+        }
+        out.truncate(at);
+        return next;
+    }
+
+    /** The reverse. It may leave the last few bytes of the input to {@link #read}. */
+    public static int readNumbers(@Nullable Object[] values, int from, In in) {
+        byte[] bytes = in.array();
+        int at = in.position();
+        int last = at + in.remaining() - Long.BYTES;
+        int next = from;
+        for (; next < values.length && at < last; next++) {
+            if (bytes[at] == Tag.LONG) {
+                values[next] = Bytes.i64(bytes, at + 1);
+                at += 1 + Long.BYTES;
+            } else if (bytes[at] == Tag.INT) {
+                values[next] = Bytes.i32(bytes, at + 1);
+                at += 1 + Integer.BYTES;
+            } else {
+                break;
+            }
+        }
+        in.skip(at - in.position());
+        return next;
+    }
 }

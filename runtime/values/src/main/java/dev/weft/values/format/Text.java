@@ -1,6 +1,6 @@
 package dev.weft.values.format;
 
-import dev.weft.wire.Bytes;
+import org.jspecify.annotations.Nullable;
 import dev.weft.jdk.JdkField;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
@@ -19,8 +19,9 @@ public final class Text {
 
     public static void write(Out out, String text) {
         int length = text.length();
-        if ((byte) CODER.get(text) == LATIN_1) {
-            out.varint((long) length << 1).raw((byte[]) VALUE.get(text), 0, length);
+        byte[] own = maybeLatin1(text);
+        if (own != null) {
+            out.varint((long) length << 1).raw(own, 0, length);
         } else {
             writeByChars(out, text, length);
         }
@@ -54,12 +55,9 @@ public final class Text {
         return (head & 1) == 0 ? head >>> 1 : -1;
     }
 
-    /** True only if those bytes, which follow such a head, are the text. */
-    public static boolean hasBytes(String text, byte[] bytes, int from, int length) {
-        byte[] own = (byte[]) VALUE.get(text);
-        return own.length == length
-                && (byte) CODER.get(text) == LATIN_1
-                && Bytes.sharedLength(bytes, from, length, own) == length;
+    /** The string's own array, which must not be changed. Null unless that has a byte for each character. */
+    public static byte @Nullable [] maybeLatin1(String text) {
+        return (byte) CODER.get(text) == LATIN_1 ? (byte[]) VALUE.get(text) : null;
     }
 
     public static String read(In in) {

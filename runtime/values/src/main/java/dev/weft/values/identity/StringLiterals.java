@@ -1,5 +1,6 @@
 package dev.weft.values.identity;
 
+import dev.weft.values.reflect.RawMemory;
 import dev.weft.values.format.Text;
 import dev.weft.wire.In;
 import dev.weft.model.Ref;
@@ -32,7 +33,8 @@ public final class StringLiterals {
         int from = in.skip(length);
         int place = (int) Ref.hash(in.array(), from, from + length) & (READ.length - 1);
         String known = READ[place];
-        if (known == null || !Text.hasBytes(known, in.array(), from, length)) {
+        byte[] own = known == null ? null : Text.maybeLatin1(known);
+        if (known == null || own == null || own.length != length || !RawMemory.matches(in.array(), from, own)) {
             in.rewind(start);
             known = canonical(Text.read(in));
             READ[place] = known;

@@ -74,6 +74,24 @@ class PlainObjectsTest {
         assertThat(node.written()).isZero();
     }
 
+    @Test
+    void anotherCallsDeathDoesNotMakeTheReaderAWriter() throws Exception {
+        Outcome reader = read(_ -> {});
+        CompletableFuture<Void> otherIsIn = new CompletableFuture<>();
+        node.method = _ -> {
+            otherIsIn.complete(null);
+            holderGoesOn.join();
+            return 0;
+        };
+        Outcome other = node.call();
+        otherIsIn.get();
+        hold();
+        node.kill(other.thread());
+        readerGoesOn.complete(null);
+        ended(reader);
+        assertThat(node.written()).isZero();
+    }
+
     private Outcome read(Consumer<Frame> then) throws Exception {
         node.isPlain = true;
         ended(node.call());

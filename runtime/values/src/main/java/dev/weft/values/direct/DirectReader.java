@@ -5,7 +5,6 @@ import dev.weft.values.codec.ReadContext;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.format.Scalars;
 import dev.weft.values.format.Tag;
-import dev.weft.values.format.Text;
 import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.identity.StringLiterals;

@@ -2,7 +2,6 @@ package dev.weft.values.direct;
 
 import dev.weft.values.format.Scalars;
 import dev.weft.values.format.Tag;
-import dev.weft.values.format.Text;
 import dev.weft.values.graph.ConstantFinder;
 import dev.weft.values.identity.StringLiterals;
 import dev.weft.values.reflect.RawMemory;

@@ -1,6 +1,5 @@
 package dev.weft.values.format;
 
-import org.jspecify.annotations.Nullable;
 import dev.weft.jdk.JdkField;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
@@ -8,6 +7,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /** Strings in the format: a byte a character if all are Latin-1, else two. Unpaired surrogates survive. */
 public final class Text {

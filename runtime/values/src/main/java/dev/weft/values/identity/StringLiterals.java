@@ -1,9 +1,9 @@
 package dev.weft.values.identity;
 
-import dev.weft.values.reflect.RawMemory;
-import dev.weft.values.format.Text;
-import dev.weft.wire.In;
 import dev.weft.model.Ref;
+import dev.weft.values.format.Text;
+import dev.weft.values.reflect.RawMemory;
+import dev.weft.wire.In;
 import org.jspecify.annotations.Nullable;
 
 /**

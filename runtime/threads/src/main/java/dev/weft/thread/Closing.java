@@ -19,7 +19,7 @@ public final class Closing {
 
     private static final long CANCELS_LIMIT_NANOS = 5_000 * Limits.MILLI;
 
-    /** Cancels that wait for their window leave at 4,000 a second even if none is answered. */
+    /** Cancels that wait for their window leave at 800 a second even if none is answered. */
     private static final long HELD_CANCELS_LIMIT_NANOS = 300_000 * Limits.MILLI;
 
     private final Loop loop;

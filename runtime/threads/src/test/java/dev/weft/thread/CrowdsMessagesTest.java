@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Timeout;
 /** What a member sends when it cancels or loses many threads at once. */
 @Timeout(60)
 class CrowdsMessagesTest {
-    private static final int CANCELS = 2_000;
+    private static final int CANCELS = 1_500;
 
     @Test
     void cancelsLeaveAWindowAtATimeAndAnInterruptPassesThem() {

@@ -44,7 +44,7 @@ public final class SlicedScan<T> {
         this.then = then;
     }
 
-    /** For work that a failover waits for. Its slices go ahead of the ready threads, which on full cores would take most of the time. So they need not last longer as the pass goes on. */
+    /** For work that a failover waits for. Its slices go ahead of the ready threads, which on full cores would take most of the time. */
     public static <T> SlicedScan<T> goingFirst(Loop loop, Consumer<T> visit, Runnable then) {
         return new SlicedScan<>(loop, visit, then, true);
     }
@@ -86,9 +86,7 @@ public final class SlicedScan<T> {
     private void slice() {
         long now = loop.nanoTime();
         long scale = 1 + (now - startNanos) / GROWTH_NANOS;
-        long limitNanos = goesFirst
-                ? SLICE_NANOS
-                : Math.min((1 + (now - startNanos) / TIME_GROWTH_NANOS) * SLICE_NANOS, LONGEST_SLICE_NANOS);
+        long limitNanos = Math.min((1 + (now - startNanos) / TIME_GROWTH_NANOS) * SLICE_NANOS, LONGEST_SLICE_NANOS);
         for (long done = 0; !left.isEmpty(); done++) {
             if (done == scale * SIZE || loop.nanoTime() - now > limitNanos) {
                 if (goesFirst) {

@@ -92,6 +92,7 @@ public final class Deadlines {
     private final Set<ThreadSegment> near = new LinkedHashSet<>();
 
     private final SlicedScan<ThreadSegment> nearScan;
+    private final SlicedScan<ThreadSegment> recheck;
     private final SlicedScan<ThreadSegment> sweep;
 
     private final long joinedNanos;
@@ -104,6 +105,7 @@ public final class Deadlines {
         rests = new Rests(local, segments, peers, watch -> watches.put(watch.segment, watch));
         cutOff = new CutOff(local, segments, pauses);
         nearScan = SlicedScan.goingFirst(local.loop, this::examineNear, () -> {});
+        recheck = new SlicedScan<>(local.loop, this::examine, () -> {});
         sweep = new SlicedScan<>(local.loop, this::forgetIfOver, () -> {});
         joinedNanos = local.loop.nanoTime();
         outages = new Outages(joinedNanos);
@@ -425,7 +427,8 @@ public final class Deadlines {
         rests.tick(now);
         cutOff.tick(local.loop.nanoTime());
         if (peers.tick(now) || excuseHasEnded) {
-            new SlicedScan<>(local.loop, this::examine, () -> {}).run(segments.active.copy());
+            recheck.clear();
+            recheck.run(segments.active.copy());
         }
         if (!nearScan.isUnderWay()) {
             nearScan.run(near);

@@ -46,7 +46,12 @@ final class InterruptSender {
     private static final int NODES_AT_ONCE = 64;
 
     /** How many cancels may be at the stage SENT. */
-    static final int WINDOW = 512;
+    private static final int WINDOW = 512;
+
+    /** Once cancels have queued for this long they cannot all be in time, and a smaller window keeps the nodes' turns short for others. */
+    private static final long LATE_NANOS = 200 * Limits.MILLI;
+
+    private static final int LATE_WINDOW = 96;
 
     /** Those that have waited for the window are among so many that an answer may take this long with no fault. */
     private static final long CROWDED_WAIT_NANOS = 120 * Limits.MILLI;
@@ -99,6 +104,7 @@ final class InterruptSender {
     /** The newest goes first, since it can still be in time. */
     private final ArrayDeque<Sent> held = new ArrayDeque<>();
 
+    private long heldSinceNanos;
     private int inWindow;
 
     /** As of the last view. No origin is fenced while these stay. */
@@ -117,7 +123,8 @@ final class InterruptSender {
     CompletableFuture<Void> send(long first, Interrupt interrupt) {
         Sent sent = new Sent(interrupt, first);
         unacknowledged.put(interrupt.number(), sent);
-        if (sent.isCancel() && inWindow >= WINDOW) {
+        if (sent.isCancel() && inWindow >= window()) {
+            heldSinceNanos = held.isEmpty() ? loop.nanoTime() : heldSinceNanos;
             held.push(sent);
         } else {
             sendFirstCopy(sent, policy.waitNanos(trackers.nodes().size()));
@@ -133,10 +140,14 @@ final class InterruptSender {
         sent.nextStage = loop.schedule(waitNanos, () -> search(sent));
     }
 
+    private int window() {
+        return !held.isEmpty() && loop.nanoTime() - heldSinceNanos > LATE_NANOS ? LATE_WINDOW : WINDOW;
+    }
+
     /** It is about to leave the stage SENT. */
     private void leaveWindow(Sent sent) {
         inWindow -= sent.isCancel() ? 1 : 0;
-        while (inWindow < WINDOW && !held.isEmpty()) {
+        while (!held.isEmpty() && inWindow < window()) {
             Sent next = held.pop();
             if (!next.done.isDone()) {
                 sendFirstCopy(next, CROWDED_WAIT_NANOS);

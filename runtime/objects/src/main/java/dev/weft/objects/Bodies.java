@@ -184,7 +184,7 @@ final class Bodies implements Lifecycle {
     }
 
     @Override
-    public boolean isPlainBody(Object body) {
+    public boolean keepsPartsToItself(Object body) {
         return Identity.require(body).isPlain();
     }
 

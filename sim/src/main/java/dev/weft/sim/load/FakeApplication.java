@@ -63,7 +63,7 @@ final class FakeApplication implements Invoking, Lifecycle, Encoding, Undoing {
     }
 
     @Override
-    public boolean isPlainBody(Object body) {
+    public boolean keepsPartsToItself(Object body) {
         return ((Body) body).endsExposure;
     }
 

@@ -1,5 +1,7 @@
 package dev.weft.tests.lines;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.Map;
 import static dev.weft.tests.harness.Promises.joinAll;
 import static dev.weft.tests.harness.Promises.startMany;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -39,6 +41,7 @@ class LinesTest {
     static final class Outside {
         static final Logger LOG = Logger.getLogger("lines");
         static final AtomicLong COUNT = new AtomicLong();
+        static final Map<String, AtomicLong> BY_NAME = Map.of("count", COUNT);
 
         static {
             LOG.setUseParentHandlers(false);
@@ -61,7 +64,9 @@ class LinesTest {
         @Override
         public void publish(LogRecord line) {
             String text = new SimpleFormatter().formatMessage(line);
-            if (text.equals("throw")) {
+            if (text.equals("slow")) {
+                LockSupport.parkNanos(200_000);
+            } else if (text.equals("throw")) {
                 throw new IllegalStateException("a handler's bug");
             }
             Outside.append((String) line.getParameters()[0], text.replace("WHERE", line.getSourceMethodName()));
@@ -118,13 +123,18 @@ class LinesTest {
             return System.currentTimeMillis();
         }
 
-        synchronized void count() {
+        synchronized void count(String file) {
             counted++;
+            Outside.LOG.log(Level.INFO, "slow", new Object[] {file});
             Outside.COUNT.incrementAndGet();
         }
 
         synchronized long missingCounts() {
-            return counted - Outside.COUNT.get();
+            return counted - Outside.BY_NAME.get("count").get();
+        }
+
+        synchronized void print() {
+            System.out.println("ticket " + ++tickets);
         }
 
         void write(String file) {
@@ -161,6 +171,13 @@ class LinesTest {
             far.node();
             return Stream.of(new Throwable().getStackTrace())
                     .anyMatch(line -> line.toString().contains("Invoker.rewind("));
+        }
+
+        void printsUnderALock(Desk desk) {
+            synchronized (System.out) {
+                System.out.println("with the lock");
+                desk.print();
+            }
         }
 
         /** Whether the desk, which is on this node, is exposed after a call of it. */
@@ -261,18 +278,40 @@ class LinesTest {
     @Test
     void aHolderReadsTheCountsOfAllBeforeIt() throws Exception {
         Desk desk = desk();
+        String name = file.toString();
         long before = desk.missingCounts();
 
         List<Long> missing = joinAll(startMany(8, () -> {
             long most = before;
             for (int i = 0; i < 100; i++) {
-                desk.count();
+                desk.count(name);
                 most = Math.max(most, i % 10 == 0 ? desk.missingCounts() : before);
             }
             return most;
         }));
 
         assertThat(missing).containsOnly(before);
+    }
+
+    @Test
+    void aThreadThatHoldsALockOfTheLinesCodeDoesNotWaitForIt() throws Exception {
+        String tag = "{" + UUID.randomUUID() + "}";
+        Probe probe = Weft.get(Probe.class, tag);
+        Desk own = Weft.get(Desk.class, tag + "own");
+        Desk others = Weft.get(Desk.class, tag + "others");
+
+        List<LogicalThread<Object>> printers = startMany(4, () -> {
+            for (int i = 0; i < 100; i++) {
+                others.print();
+            }
+            return "";
+        });
+        for (int i = 0; i < 50; i++) {
+            probe.printsUnderALock(own);
+        }
+        joinAll(printers);
+
+        assertThat(List.of(own.next(), others.next())).containsExactly(51L, 401L);
     }
 
     @Test

@@ -81,8 +81,15 @@ public final class LineHooks {
         }
     }
 
-    /** Before a counter is read. It must show the counts of every thread that has gone before this one. */
+    /** Before one of the JDK's counters is read. It must show the counts of every thread that has gone before this one. */
     public static void readingCounter() {
+        if (Outbox.isInUse()) {
+            CurrentThreads.tell(Threads::settleCounts);
+        }
+    }
+
+    /** The same for a library's. */
+    public static void readingMeter() {
         if (Outbox.isInUse()) {
             CurrentThreads.tell(Threads::awaitLines);
         }

@@ -1,5 +1,6 @@
 package dev.weft.objects.shared;
 
+import java.util.function.Consumer;
 import dev.weft.loop.SpinLock;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
@@ -128,6 +129,8 @@ public final class Identity {
     /** The object that relies on this body's being plain. Set under the loop lock. */
     private @Nullable ResidentObject plainIn;
 
+    private volatile @Nullable Consumer<Identity> atEndOfPlain;
+
     public Identity(SharedType type, Ref ref) {
         this.type = type;
         this.ref = ref;
@@ -136,6 +139,12 @@ public final class Identity {
     /** Whether it is a body of a plain class, and has met nothing that the proof does not cover. */
     public boolean isPlain() {
         return admission != null;
+    }
+
+    /** As {@link #isPlain}. If it is, the code runs when that ends, before any unproved code does. */
+    public boolean isPlainUntil(Consumer<Identity> atItsEnd) {
+        atEndOfPlain = atItsEnd;
+        return isPlain();
     }
 
     @Nullable
@@ -161,6 +170,10 @@ public final class Identity {
             FrameReports.endingPlain(resident);
         }
         admission = null;
+        Consumer<Identity> owed = atEndOfPlain;
+        if (owed != null) {
+            owed.accept(this);
+        }
     }
 
     /** Null unless the value is a shared object. */

@@ -108,7 +108,7 @@ final class LineSites {
     /** Follows the exposure for any other read of such a field. */
     static void afterExposure(WovenMethod site, FieldInstruction access) {
         if (access.typeSymbol().isClassOrInterface() && LineCalls.isCounter(Names.of(access.typeSymbol()))) {
-            site.hook("readingCounter");
+            site.hook(LineCalls.isMeter(Names.of(access.typeSymbol())) ? "readingMeter" : "readingCounter");
         }
     }
 

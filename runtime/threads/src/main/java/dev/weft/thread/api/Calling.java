@@ -82,8 +82,11 @@ public interface Calling {
         line.run();
     }
 
-    /** Waits until every line that any thread of this member has put off so far is out. */
+    /** Waits until every line that any thread of this member has put off so far is out, unless the code of one is held up. */
     default void awaitLines() {}
+
+    /** Has the JDK's counters show each count that came before the calling thread, which has nothing unsaved. It does not wait. */
+    default void settleCounts() {}
 
     /** May tell {@link dev.weft.thread.jvm.FrameMemo} about the calling thread, which must not be loading an object. */
     default void memoiseFrame() {}

@@ -74,8 +74,8 @@ public interface Lifecycle {
 
     Retention retention(Object body);
 
-    /** Whether the body is proved to change only under its monitor, and to keep its parts to itself. That can end, but not begin. */
-    default boolean isPlainBody(Object body) {
+    /** Whether it is proved that no outside code holds a part of the body, as of a plain one. That can end, but not begin. */
+    default boolean keepsPartsToItself(Object body) {
         return false;
     }
 

@@ -29,6 +29,9 @@ import java.util.function.BooleanSupplier;
 public final class Causality {
     private static final long HANDLER_POLL_NANOS = 2 * Limits.MILLI;
 
+    /** How long a thread waits for other threads' lines. */
+    private static final long LINES_PATIENCE_NANOS = 1000 * Limits.MILLI;
+
     private final LocalMember local;
     private final RecordSets sets;
     private final SaveTracker saveTracker;
@@ -122,7 +125,7 @@ public final class Causality {
 
     private boolean isPlain(ResidentObject resident) {
         Object body = resident.body();
-        return body != null && app.lifecycle().isPlainBody(body);
+        return body != null && app.lifecycle().keepsPartsToItself(body);
     }
 
     private void markExposed(Frame frame) {
@@ -143,7 +146,11 @@ public final class Causality {
         } else {
             segment.setDeps(seenIn(segment, resident)); // those inside need not wait for a newcomer's records
         }
-        return saveTracker.mayRunIn(segment, resident, isInside || resident.holder() == segment);
+        if (!saveTracker.mayRunIn(segment, resident, isInside || resident.holder() == segment)) {
+            return false;
+        }
+        outbox.runQuickLines(); // it may read a counter by any way
+        return true;
     }
 
     /**
@@ -240,15 +247,26 @@ public final class Causality {
         });
     }
 
-    /** Waits until every line that any thread has put off so far is out. */
+    /** Waits until every line that any thread has put off so far is out, unless the code of one is held up. */
     public void awaitLines(ThreadSegment segment) {
-        if (outbox.isRunBy(Thread.currentThread()) || segment.isDead()) {
-            return;
-        }
+        long lines;
         try (var _ = local.loop.lock()) {
-            outbox.add(segment, RecordSet.NONE, Outbox.MARK);
+            outbox.runQuickLines();
+            lines = outbox.added();
         }
-        segment.await(segment::linesAreOut);
+        long deadline = local.loop.nanoTime() + LINES_PATIENCE_NANOS;
+        segment.block(() -> {
+            long now = local.loop.nanoTime();
+            return outbox.mayPass(lines) || segment.isDead() || now - deadline > 0 || segment.wakeAt(now + Limits.MILLI);
+        });
+        segment.resume();
+    }
+
+    /** Comes before the thread reads one of the JDK's counters, once all that it has seen is saved. */
+    public void settleCounts() {
+        try (var _ = local.loop.lock()) {
+            outbox.runQuickLines();
+        }
     }
 
     /** The same as {@link #expose}, for code that a load runs, such as a {@code readObject}. It has no frame, and has seen the stored state. */

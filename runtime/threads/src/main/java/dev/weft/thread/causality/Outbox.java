@@ -17,6 +17,7 @@ import org.slf4j.Logger;
 /**
  * The log lines and counts that threads have put off until the records that they had seen are saved. All are called <em>lines</em>
  * here. They come out once each, in the order in which they went in, so also in the order of any monitor that their threads have held.
+ * Only a quick line, which changes one of the JDK's counters, may pass others.
  *
  * <p>Everything runs under the loop lock, but for the lines that run the application's code. Those run on a thread of their own.
  */
@@ -35,18 +36,20 @@ public final class Outbox {
     /** Whether any outbox of this process may have a line. */
     private static volatile boolean isInUse;
 
-    /** It only keeps a place, for a thread that waits for all earlier lines. */
-    static final Line MARK = new Line() {
-        @Override
-        public boolean isQuick() {
-            return true;
+    private static final class Entry {
+        final ThreadSegment segment;
+        final RecordSet seen;
+        final Line line;
+
+        /** Whether it is a quick line that has been run ahead of its turn. */
+        boolean hasRun;
+
+        Entry(ThreadSegment segment, RecordSet seen, Line line) {
+            this.segment = segment;
+            this.seen = seen;
+            this.line = line;
         }
-
-        @Override
-        public void run() {}
-    };
-
-    private record Entry(ThreadSegment segment, RecordSet seen, Line line) {}
+    }
 
     private final LocalMember local;
     private final RecordSets sets;
@@ -57,8 +60,16 @@ public final class Outbox {
     /** Whether a run of lines is with its thread. No later line may pass those. */
     private boolean isRunning;
 
-    /** The thread that has the run. If a line's code calls a shared object, that call must not wait for the line. */
+    /** The thread that has the run. */
     private volatile @Nullable Thread runner;
+
+    /** The quick lines among {@link #waiting} that have not run, in order. */
+    private final ArrayDeque<Entry> quick = new ArrayDeque<>();
+
+    /** How many lines have gone in, and how many are out. */
+    private long added;
+
+    private long done;
 
     /** How many saves it has asked for that are not over. */
     private int saving;
@@ -78,8 +89,35 @@ public final class Outbox {
         return isInUse;
     }
 
-    boolean isRunBy(Thread thread) {
-        return runner == thread;
+    long added() {
+        return added;
+    }
+
+    /**
+     * Whether a thread that needs that many lines to be out may go on. It also may while their code waits for something, since that
+     * may be a lock which this thread holds, or this thread itself.
+     */
+    boolean mayPass(long lines) {
+        Thread running = runner;
+        return done >= lines
+                || running == Thread.currentThread()
+                || (running != null && (running.getState() == Thread.State.BLOCKED || running.getState() == Thread.State.WAITING));
+    }
+
+    /**
+     * Runs each quick line whose records are saved, even ahead of others. A thread whose own records are saved then finds every count
+     * that came before it, by way of any monitor, since it has all the records that such a count had seen.
+     */
+    void runQuickLines() {
+        for (int left = quick.size(); left > 0; left--) {
+            Entry entry = quick.removeFirst();
+            if (sets.isSaved(entry.seen)) {
+                entry.hasRun = true;
+                entry.line.run();
+            } else {
+                quick.add(entry);
+            }
+        }
     }
 
     boolean isFull() {
@@ -94,7 +132,12 @@ public final class Outbox {
             isInUse = true;
         }
         segment.addLine();
-        waiting.add(new Entry(segment, seen, line));
+        added++;
+        Entry entry = new Entry(segment, seen, line);
+        waiting.add(entry);
+        if (line.isQuick()) {
+            quick.add(entry);
+        }
         if (!isAskedFor && !sets.isSaved(seen)) {
             save(seen);
         } else if (isFirst) {
@@ -123,9 +166,13 @@ public final class Outbox {
                 break;
             }
             waiting.removeFirst();
-            if (run == null && first.line.isQuick()) {
+            if (quick.peekFirst() == first) {
+                quick.removeFirst();
+                first.hasRun = true;
                 first.line.run();
-                first.segment.lineIsOut();
+            }
+            if (run == null && first.hasRun) {
+                finish(first);
             } else {
                 run = run == null ? new ArrayList<>() : run;
                 run.add(first);
@@ -143,7 +190,7 @@ public final class Outbox {
         threads.execute(() -> {
             runner = Thread.currentThread();
             try {
-                run.forEach(entry -> runLine(entry.line));
+                run.stream().filter(entry -> !entry.hasRun).forEach(entry -> runLine(entry.line));
             } finally {
                 runner = null;
                 local.loop.execute(() -> end(run));
@@ -160,8 +207,13 @@ public final class Outbox {
     }
 
     private void end(List<Entry> run) {
-        run.forEach(entry -> entry.segment.lineIsOut());
+        run.forEach(this::finish);
         isRunning = false;
         flush();
+    }
+
+    private void finish(Entry entry) {
+        done++;
+        entry.segment.lineIsOut();
     }
 }

@@ -39,6 +39,23 @@ On an AMD EPYC guest that was under other load, with JDK 25:
 - **That an unused outer object is left out.** javac keeps `this$0` in a serializable class, and so in every `new LinkedHashMap<>() { … removeEldestEntry … }`.
 - The test of the list found two errors in its first version: `HexFormat.formatHex` returns its `Appendable`, and `BigInteger.parallelMultiply` uses other threads.
 
+## A blind trial
+
+A model that had read only the manual's page wrote a freight service of 23 shared classes, of which 19 were plain. Three of the rest were the proof's fault: `Properties`, GZIP streams with `Gatherers`, and a list of strings that
+was mapped from the state and then written to a file. The last showed that one pool for a whole stream is too coarse, so a mapped stream now shows only its function's results. With those, 22 are plain.
+
+It then read the proof, and tried 67 classes on it. Sixteen were shown to be wrongly called plain, and three more by reading. Nearly all were faults of the JDK's list, and none of the abstract run:
+
+| kind | example |
+| --- | --- |
+| A function of a type that the list did not know | Log4j's own `Supplier`; a lambda whose interface has a default `iterator` |
+| "Every method of a value class" | `Charset.decode` moves its buffer; `TemporalAdjusters.ofDateAdjuster` keeps its lambda. Such a method must now take only values, text and arrays |
+| Work that comes after the hold | `peek(statistics)`, `random.ints()`, SLF4J's `addArgument(supplier)` |
+| A result or an element that was missed | `Matcher.appendTail` returns its argument; `toMap` merges with what a supplied map holds; `within` wraps an exception |
+| Calls that no code of the class makes | the codec's `hashCode` of a key; `equals` of another map, which reorders this one |
+
+The generated classes had found none of these, since their steps came from the same head as the list.
+
 ## What it leaves
 
 - A function that a caller passes is never plain, even a harmless predicate. The class that runs it cannot know that it borrows nothing.

@@ -1,5 +1,7 @@
 package dev.weft.weave.plain;
 
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.Instruction;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;
 import dev.weft.weave.plain.Rules.Findings;
@@ -110,6 +112,9 @@ final class DataClasses {
             findings.add(line, Obstacle.INNER_CLASS, Types.simple(type));
         } else if (!program.isEnum(type) && hasHooks(type)) {
             findings.add(line, Obstacle.HOOKS, Types.simple(type));
+        }
+        if (mayDrawItsHash(type)) {
+            findings.add(line, Obstacle.DRAWN_HASH, Types.simple(type));
         }
         unseenOverride(type).ifPresent(method -> findings.add(line, Obstacle.OVERRIDES, method));
     }
@@ -259,6 +264,17 @@ final class DataClasses {
     private boolean hasHooks(String type) {
         return program.fields(type).stream().anyMatch(field -> field.is(ClassFile.ACC_TRANSIENT))
                 || hasSerialHooks(type);
+    }
+
+    /** The codec takes a field that {@code hashCode} assigns for a cache, and cannot see through all calls to tell that it is none. */
+    private boolean mayDrawItsHash(String type) {
+        Method hash = program.select(type, "hashCode", MethodTypeDesc.ofDescriptor("()I"));
+        List<Instruction> code = hash == null ? List.of() : hash.code().instructions();
+        return code.stream().anyMatch(instruction -> instruction.opcode() == Opcode.PUTFIELD)
+                && code.stream()
+                        .anyMatch(instruction -> instruction instanceof InvokeInstruction call
+                                && program.isOwn(call.owner().asInternalName())
+                                && !call.name().equalsString("hashCode"));
     }
 
     boolean hasSerialHooks(String type) {

@@ -167,6 +167,11 @@ final class BankApplication implements Invoking, Lifecycle, Encoding, Undoing {
     }
 
     @Override
+    public boolean keepsPartsToItself(Object body) {
+        return !(body instanceof Account) && rest.lifecycle().keepsPartsToItself(body);
+    }
+
+    @Override
     public Retention retention(Object body) {
         return Retention.NOT_AT_ALL;
     }

@@ -69,7 +69,7 @@ final class FakeApplication implements Invoking, Lifecycle, Encoding, Undoing {
 
     @Override
     public @Nullable Object maybeLoadAhead(Ref ref, byte[] state, Consumer<Object> bind) {
-        return takesShortWay(state) ? Body.read(state) : null;
+        return takesShortWay(state) ? ofKind(ref, Body.read(state)) : null;
     }
 
     /** Real states take either way, so both must be tried. */

@@ -43,6 +43,11 @@ final class Interpreter {
         if (frame == null || step.plan.id % 3 != 2 || !frame.segment.mayPutOff()) {
             observer.exposing(step, place);
             threads.expose();
+            if (frame != null && !frame.isDead() && !frame.resident.isExposed()) {
+                timeline.fail(
+                        "Causality",
+                        step.plan + " reaches outside while others may bring unsaved writes to its object");
+            }
             observer.exposed(step.plan);
             return;
         }

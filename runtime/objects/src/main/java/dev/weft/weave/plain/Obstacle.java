@@ -16,7 +16,8 @@ enum Obstacle {
     INNER_CLASS("keeps or receives a %s, which is an inner class. Make that class static, or a record"),
     HOOKS("keeps or receives a %s, which has a transient field or a serialisation hook. Use the JDK's collections, and"
             + " classes whose fields are all saved"),
-    DRAWN_HASH("keeps or receives a %s, whose hashCode stores what another method gives. Work the hash code out each time"),
+    DRAWN_HASH(
+            "keeps or receives a %s, whose hashCode stores what another method gives. Work the hash code out each time"),
     OVERRIDES("uses a class that implements %s, which the JDK may call unseen. Keep a collection of the JDK's in a"
             + " field instead"),
     PRIVATE_LOCK(

@@ -95,7 +95,7 @@ public final class Causality {
     public static boolean isIndependent(Frame frame) {
         ResidentObject resident = frame.resident;
         ThreadSegment segment = frame.segment;
-        return !(frame.hasRead || frame.keepsPart || frame.isExposed() || frame.touched() != 0)
+        return !(frame.hasRead || frame.keepsPart || frame.isExposing() || frame.touched() != 0)
                 && !(resident.isExposed() || resident.loan().isBorrowed() || resident.isDiscarded())
                 && !(resident.holder() == segment || makesOrSaves(segment, resident));
     }
@@ -107,7 +107,7 @@ public final class Causality {
             segment.checkAlive();
         }
         Frame frame = segment.frame();
-        if (frame != null && frame.isExposed() && frame.resident == resident) {
+        if (frame != null && frame.isExposing() && frame.resident == resident) {
             markExposed(frame);
         } else if (resident.isExposed() && isPlain(resident)) {
             resident.endExposureIfOver();
@@ -129,6 +129,7 @@ public final class Causality {
     }
 
     private void markExposed(Frame frame) {
+        frame.beginExposing();
         Exposure exposure = frame.resident.markExposed();
         if (isPlain(frame.resident)) {
             exposure.add(frame);
@@ -257,7 +258,10 @@ public final class Causality {
         long deadline = local.loop.nanoTime() + LINES_PATIENCE_NANOS;
         segment.block(() -> {
             long now = local.loop.nanoTime();
-            return outbox.mayPass(lines) || segment.isDead() || now - deadline > 0 || segment.wakeAt(now + Limits.MILLI);
+            return outbox.mayPass(lines)
+                    || segment.isDead()
+                    || now - deadline > 0
+                    || segment.wakeAt(now + Limits.MILLI);
         });
         segment.resume();
     }

@@ -101,7 +101,8 @@ public final class Outbox {
         Thread running = runner;
         return done >= lines
                 || running == Thread.currentThread()
-                || (running != null && (running.getState() == Thread.State.BLOCKED || running.getState() == Thread.State.WAITING));
+                || (running != null
+                        && (running.getState() == Thread.State.BLOCKED || running.getState() == Thread.State.WAITING));
     }
 
     /**

@@ -38,6 +38,9 @@ public final class Frame extends FrameStack {
     /** The call has waited for all that it and its object had seen. Its own thread sets this once. */
     private boolean exposed;
 
+    /** Whether it is exposed, or waits for the saves that must come first. */
+    private boolean exposing;
+
     /** The call's result could not be sent. Own thread only. */
     private boolean resultRefused;
 
@@ -225,6 +228,14 @@ public final class Frame extends FrameStack {
     /** Under the lock; see {@link FrameSet#setAside}. */
     public boolean isSetAside() {
         return segment.suspended;
+    }
+
+    public void beginExposing() {
+        exposing = true;
+    }
+
+    public boolean isExposing() {
+        return exposing;
     }
 
     public void markExposed() {

@@ -45,6 +45,8 @@ final class AdminDesk {
     private final RandomGenerator random;
     private final Consumer<Command> submit;
     private final Map<Long, Session> waiting = new HashMap<>();
+    private Layout judged = Layout.EMPTY;
+    private @Nullable Health lastHealth;
 
     AdminDesk(
             Peers peers,
@@ -141,7 +143,7 @@ final class AdminDesk {
         if (view.stableEpoch() < view.fenceEpoch()) {
             reasons.add("dead threads and leases are still being fenced");
         }
-        String placement = state == null ? null : state.placer().whyNotReady();
+        String placement = state == null ? null : state.placer().whyNotReady(healthOf(view.shards()));
         if (placement != null) {
             reasons.add(placement);
             reasons.addAll(whyClosed);
@@ -149,7 +151,7 @@ final class AdminDesk {
             zones.earlierWrites().ifPresent(reasons::add);
         }
         List<MemberInfo> members = state == null ? List.of() : members(state, reasons);
-        Health health = Health.of(view.shards());
+        Health health = healthOf(view.shards());
         return new ClusterStatus(
                 Health.abridged(reasons),
                 health.unfit(),
@@ -169,6 +171,15 @@ final class AdminDesk {
                 zones.weaknesses(view.shards()),
                 view.stuck(),
                 view.departures());
+    }
+
+    /** This is most of a status's cost, and a map seldom changes. */
+    private Health healthOf(Layout layout) {
+        if (lastHealth == null || layout != judged) {
+            judged = layout;
+            lastHealth = Health.of(layout);
+        }
+        return lastHealth;
     }
 
     private static List<ClusterStatus.AbsentNode> absentNodes(Layout layout) {

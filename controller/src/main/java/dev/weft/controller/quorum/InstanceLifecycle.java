@@ -50,6 +50,9 @@ public final class InstanceLifecycle {
     /** A leader needs only its own connections to keep the lead, but all its work comes on those of the others. */
     private static final int UNHEARING_TICKS = Ticks.ofMillis(1_000);
 
+    /** Others that are still connected are most likely busy, and would lead no better. */
+    private static final int BUSY_PEERS_TICKS = Ticks.ofMillis(3_000);
+
     /** The last resort, for a group that should work and does not. It is long, since a new era evicts every member. */
     private static final int HOPELESS_TICKS = Ticks.ofMillis(90_000);
 
@@ -181,7 +184,7 @@ public final class InstanceLifecycle {
         leaderlessTicks = leaderless ? leaderlessTicks + 1 : 0;
         stalledTicks = isBehind(peers.leader()) ? stalledTicks + 1 : 0;
         unhearingTicks = leads() && peers.fresh().size() + 1 < peers.majority() ? unhearingTicks + 1 : 0;
-        if (unhearingTicks > UNHEARING_TICKS) {
+        if (unhearingTicks > (peers.connected() + 1 < peers.majority() ? UNHEARING_TICKS : BUSY_PEERS_TICKS)) {
             unhearingTicks = 0;
             consensus.giveWay();
         }

@@ -92,7 +92,13 @@ public final class Peers {
             line.arrival = arrival;
             line.beat = beat;
             line.beatAge = 0;
+            line.isConnected = true;
         }
+    }
+
+    /** How many of the others have a connection to this controller, however long their main loops have been silent on it. */
+    int connected() {
+        return (int) lines.stream().filter(line -> line.isConnected).count();
     }
 
     public boolean arrivedBy(int index, long arrival) {
@@ -103,6 +109,7 @@ public final class Peers {
         for (Line line : lines) {
             if (line.arrival == arrival) {
                 line.beatAge = FRESH_TICKS + 1L;
+                line.isConnected = false;
             }
         }
     }
@@ -145,6 +152,7 @@ public final class Peers {
 
         long beatAge = FRESH_TICKS + 1L;
         long arrival;
+        boolean isConnected;
 
         Line(Address address) {
             this.address = address;

@@ -36,6 +36,9 @@ final class FakeLog {
     private final Map<Group, Log> logs = new LinkedHashMap<>();
     private int ports;
 
+    /** How often a leader has tried to give way. */
+    int handOvers;
+
     FakeLog(World world) {
         this.world = world;
     }
@@ -93,6 +96,7 @@ final class FakeLog {
 
             @Override
             public void giveWay() {
+                handOvers++;
                 Log log = replica.log;
                 if (log.leader == replica) {
                     log.leader = log.replicas.stream()

@@ -4,9 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.controller.lease.FakeCluster.Member;
 import dev.weft.controller.state.Command;
+import dev.weft.membership.View;
 import dev.weft.membership.protocol.Departure;
+import dev.weft.membership.protocol.ToController;
 import dev.weft.model.ThreadId;
+import dev.weft.net.Network;
+import dev.weft.wire.In;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -162,6 +168,64 @@ class SlowLoopsTest {
         world.await(6_500, () -> b.view().member(old) == null);
         assertThat(b.view().describeGone(old)).contains("view did not reach it");
         world.await(3_000, b::isStable);
+    }
+
+    @Test
+    void toolsThatAskALargeClusterAtAboutTheSameTimeShareOneStatus() {
+        IntStream.range(0, 200).forEach(i -> cluster.client("x" + i, "app"));
+        cluster.settle();
+        Set<Long> answeredAt = new HashSet<>();
+        int[] answers = {0};
+        for (int tool = 0; tool < 20; tool++) {
+            Network.Receiver receiver = new Network.Receiver() {
+                @Override
+                public void received(In frame) {
+                    answers[0]++;
+                    answeredAt.add(world.now / (10 * World.MILLI));
+                }
+
+                @Override
+                public void closed(String reason) {}
+            };
+            a.host.connect(cluster.leader().address, receiver)
+                    .send(new ToController.Ask(ToController.Ask.Verb.STATUS, "", ""));
+            world.run(4);
+        }
+        world.await(250, () -> answers[0] == 20);
+        assertThat(answeredAt).hasSizeLessThanOrEqualTo(4);
+    }
+
+    @Test
+    void busyFollowersDoNotMoveTheLead() {
+        World.Host leader = cluster.leader();
+        List<World.Host> followers =
+                cluster.controllers.stream().filter(host -> host != leader).toList();
+        followers.forEach(World.Host::stall);
+        world.run(3_000);
+        assertThat(cluster.log.handOvers).isZero();
+    }
+
+    @Test
+    void aLongListOfStuckThreadsThatKeepsChangingIsSentSeldomButNoBarrierEndsWithoutIt() {
+        IntStream.range(0, 100).forEach(i -> cluster.client("x" + i, "app"));
+        cluster.settle();
+        long before = cluster.leader().bytesSent;
+        for (int change = 0; change < 50; change++) {
+            a.stuck = IntStream.range(change, change + 3_000)
+                    .mapToObj(thread -> new View.Stuck(new ThreadId(1, thread), List.of(-7L)))
+                    .toList();
+            a.client.report(a.view().fenceEpoch(), a.stuck);
+            world.run(200);
+        }
+        assertThat(cluster.leader().bytesSent - before).isLessThan(25_000_000);
+
+        long fence = b.view().fenceEpoch();
+        b.condemn(new ThreadId(1, 1));
+        world.await(200, () -> b.view().stableEpoch() > fence);
+        assertThat(b.view().stuck()).isEqualTo(a.stuck);
+        a.stuck = List.of();
+        a.client.report(a.view().fenceEpoch(), a.stuck);
+        world.await(200, () -> b.view().stuck().isEmpty());
     }
 
     @Test

@@ -38,6 +38,7 @@ public final class Admin implements AutoCloseable {
 
     private static final long ATTEMPT = 3_000 * Timing.MILLI;
     private static final long PAUSE = 100 * Timing.MILLI;
+    private static final long PAUSE_PER_MEMBER = 2 * Timing.MILLI;
 
     private final CarrierLoop loop;
     private final Network network;
@@ -71,7 +72,10 @@ public final class Admin implements AutoCloseable {
             if (enough.test(status)) {
                 return status;
             }
-            pauseOrFail(deadline, "the cluster is not ready: " + String.join("; ", status.whyNotReady()));
+            pauseOrFail(
+                    deadline,
+                    status.members().size(),
+                    "the cluster is not ready: " + String.join("; ", status.whyNotReady()));
         }
     }
 
@@ -199,10 +203,15 @@ public final class Admin implements AutoCloseable {
     }
 
     private void pauseOrFail(long deadline, String failure) {
+        pauseOrFail(deadline, 0, failure);
+    }
+
+    /** A status has a line for each member, so a large cluster is asked less often. */
+    private void pauseOrFail(long deadline, int members, String failure) {
         if (deadline - loop.nanoTime() < PAUSE || Thread.currentThread().isInterrupted()) {
             throw new AdminException(failure);
         }
-        LockSupport.parkNanos(PAUSE);
+        LockSupport.parkNanos(Math.min(Math.max(PAUSE, members * PAUSE_PER_MEMBER), deadline - loop.nanoTime()));
     }
 
     private record Survey(int controller, ClusterStatus status) {}

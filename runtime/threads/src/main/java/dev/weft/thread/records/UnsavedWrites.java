@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The records that a log has not saved, oldest first, and the newest of each key. Keys that share a hash count as one key, whose records
  * all follow each other.
  *
- * <p>Records leave in the order in which they came, so nothing is ever taken out of a bucket: a search ends at the first that has left.
+ * <p>Records leave in the order in which they came, so none is taken out of the middle of a bucket: a search ends at the first that has left.
  */
 final class UnsavedWrites {
     private static final int LEAST_BUCKETS = 16;
@@ -79,6 +79,10 @@ final class UnsavedWrites {
         oldest = write.next;
         write.next = null;
         write.earlierInBucket = null;
+        int bucket = (int) write.keyHash & (buckets.length - 1);
+        if (buckets[bucket] == write) {
+            buckets[bucket] = null; // or the next search would wait for a record that has long left the processor's cache
+        }
         if (--size == 0) {
             newest = null;
             buckets = buckets.length > KEPT_BUCKETS ? new OwnWrite[LEAST_BUCKETS] : buckets;

@@ -81,7 +81,8 @@ final class UnsavedWrites {
         write.earlierInBucket = null;
         int bucket = (int) write.keyHash & (buckets.length - 1);
         if (buckets[bucket] == write) {
-            buckets[bucket] = null; // or the next search would wait for a record that has long left the processor's cache
+            buckets[bucket] =
+                    null; // or the next search would wait for a record that has long left the processor's cache
         }
         if (--size == 0) {
             newest = null;

@@ -34,6 +34,12 @@ some 15 µs a segment in all, nearly all of it in the first loads of objects tha
 A dormant segment that the sweep has not reached is still alive. It can wake in only two ways, by a head that arrives or by the end of its wait, and both look at the view first.
 The same two places look at its voucher, so a blanket that lapses does nothing to it.
 
+## One slow machine among 100
+
+On 400 nodes, one machine with a hot key and no idle time fell seconds behind. Origins gave its calls up, and its nodes listed up to 3,465 threads each as stuck, with no fence open. The lists cost the leader 13 to 26 MB/s.
+A call that had not begun counted as running, and got a new Java thread at the back of the queue that it was late in. Now it has stopped at its death, a dead thread that has begun goes first, and
+nothing is listed for being slow unless a barrier waits for it. That has not been run at that size again. The rehearsal had also gone on there for over three minutes, and now ends after 30 s.
+
 ## What is left
 
 - A frame whose call lies in a `try` is not dormant, and the frames further in must ask it. Those threads take the old way, in slices, and the barrier waits for them.

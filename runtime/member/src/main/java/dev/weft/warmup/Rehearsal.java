@@ -33,6 +33,9 @@ final class Rehearsal {
     private static final Duration BUSY_FOR = Duration.ofSeconds(10);
 
     private static final int BUSY_SHARE = 10;
+    /** No round begins after this. A machine that is too full to finish by then has more need of its cores. */
+    private static final Duration LONGEST = Duration.ofSeconds(30);
+
     private static final Duration LOOK = Duration.ofMillis(20);
     private static final Duration LIMIT = Duration.ofSeconds(30);
 
@@ -67,14 +70,18 @@ final class Rehearsal {
             // have stopped.
             CarrierLoop loop = CarrierLoop.startBeside(_ -> {});
             long start = System.nanoTime();
-            for (int i = 0; i < ROUNDS; i++) {
+            int rounds = 0;
+            for (; rounds < ROUNDS && System.nanoTime() - start < LONGEST.toNanos(); rounds++) {
                 long began = System.nanoTime();
                 round(loop);
                 // So it takes about a tenth of a core, and less when cores are full.
                 Thread.sleep(Duration.ofNanos(System.nanoTime() - began));
             }
             loop.close();
-            LOG.info("Rehearsed the loss of a node in memory, over {} ms", (System.nanoTime() - start) / 1_000_000);
+            LOG.info(
+                    "Rehearsed the loss of a node in memory, over {} ms, in {} rounds",
+                    (System.nanoTime() - start) / 1_000_000,
+                    rounds);
         } catch (Exception | ThreadFailedError e) {
             LOG.info("Could not rehearse the loss of a node, so the first will take longer: {}", e.toString());
         }

@@ -15,6 +15,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,12 +35,20 @@ public final class WarmUp implements AutoCloseable {
     private static final AtomicBoolean BEGUN = new AtomicBoolean();
     private static final CompletableFuture<Void> OVER = new CompletableFuture<>();
 
+    /** Its steps have limits of their own, but not every wait inside them has. */
+    private static final Duration GIVE_UP = Duration.ofSeconds(60);
+
+    /** The cluster that woven code is pointed at, and whether it is too late for one. Guarded by the class's monitor. */
+    private static @Nullable MemoryCluster open;
+
+    private static boolean isGivenUp;
+
     private WarmUp() {}
 
     /** Returns at once, so that it overlaps the rest of the start. The loop must stay open until this is closed. */
     public static WarmUp begin(Loop loop, boolean isNode) {
         if (BEGUN.compareAndSet(false, true)) {
-            Thread.ofPlatform().name("weft-warm-up").daemon().start(() -> {
+            Thread warming = Thread.ofPlatform().name("weft-warm-up").daemon().start(() -> {
                 try {
                     if (isNode) {
                         Rehearsal.scheduleIfWanted();
@@ -51,11 +60,12 @@ public final class WarmUp implements AutoCloseable {
                     OVER.complete(null);
                 }
             });
+            Thread.ofPlatform().name("weft-warm-up-limit").daemon().start(() -> limit(warming));
         }
         return new WarmUp();
     }
 
-    /** Waits for the end. Only then may a member be made. */
+    /** Waits for the end, or until it is given up. Only then may a member be made. */
     @Override
     public void close() {
         OVER.join();
@@ -65,13 +75,56 @@ public final class WarmUp implements AutoCloseable {
     static void run(Loop loop) throws Exception {
         AppCode code = AppCode.load(List.of());
         Class<?> sample = Class.forName(SAMPLE_CLASS, false, code.loader());
-        try (MemoryCluster cluster = new MemoryCluster(loop, code)) {
-            Backend api = cluster.api();
+        MemoryCluster cluster = new MemoryCluster(loop, code);
+        try {
+            Backend api = point(cluster);
             api.start(null, () -> sample.getMethod("runOnce", Backend.class).invoke(null, api))
                     .join(LIMIT);
             betweenMembers(cluster.client(), cluster.node(), Ref.of(SAMPLE_CLASS, "remote"));
             travel(cluster);
+        } finally {
+            closeCluster();
         }
+    }
+
+    private static synchronized Backend point(MemoryCluster cluster) throws TimeoutException {
+        if (isGivenUp) {
+            throw new TimeoutException("the process has started without it");
+        }
+        open = cluster;
+        return cluster.api();
+    }
+
+    /** That fails its threads. It happens once, so that it cannot take away the hooks of the real member. */
+    private static synchronized void closeCluster() {
+        if (open != null) {
+            open.close();
+            open = null;
+        }
+    }
+
+    private static void limit(Thread warming) {
+        try {
+            if (!warming.join(GIVE_UP)) {
+                giveUp();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private static void giveUp() {
+        LOG.warn(
+                "The warm-up has not ended after {} s, so this process starts without it. Its threads: {}",
+                GIVE_UP.toSeconds(),
+                Thread.getAllStackTraces().entrySet().stream()
+                        .map(thread -> "\n" + thread.getKey().getName() + " " + List.of(thread.getValue()))
+                        .toList());
+        synchronized (WarmUp.class) {
+            isGivenUp = true;
+            closeCluster();
+        }
+        OVER.complete(null);
     }
 
     /** Only a frame that another member has called can leave its object. */

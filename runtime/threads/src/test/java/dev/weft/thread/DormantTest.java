@@ -57,6 +57,21 @@ class DormantTest {
     }
 
     @Test
+    void norForACallThatStillAwaitsItsTurn() {
+        node.hasMembers(2);
+        node.method = _ -> (byte) wentOn.incrementAndGet();
+        node.underLock(wiring -> {
+            node.hearCall(NOTIFIER, 0);
+            node.reports.clear();
+            node.evictPeer();
+            assertThat(node.reports).contains(wiring.local.view().fenceEpoch());
+        });
+        node.endBarrier();
+        awaitAll(_ -> false);
+        assertThat(wentOn).hasValue(0);
+    }
+
+    @Test
     void itWaitsForOneWithAHandler() {
         park(1, FramePath.HAS_HANDLER | FramePath.IS_GUARDED, 60_000);
         node.underLock(wiring -> {

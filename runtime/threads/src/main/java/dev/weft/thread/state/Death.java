@@ -25,7 +25,7 @@ public final class Death {
     public final String reason;
     public final long atNanos;
 
-    /** The segment was {@linkplain ThreadSegment#isDormant dormant}, so it has stopped already. Its frames stay until it is roused. */
+    /** The segment was dormant, or {@linkplain ThreadSegment#diesUnseen as good as}, so it has stopped already. Its frames stay until it is roused. */
     public final boolean wasDormant;
 
     /** What {@code DeadThreads} keeps of the thread until it is fenced. It is here since a table costs most of a mass death's time. */
@@ -85,7 +85,7 @@ public final class Death {
 
     /** Only for the protocol behind {@link ThreadSegment#kill}. A death is for ever. */
     public static Death mark(ThreadSegment segment, String reason) {
-        boolean isDormant = segment.isDormant();
+        boolean isDormant = segment.diesUnseen();
         boolean isSilent = isDormant || (segment.lacksThread() && !mayBeSeen(segment));
         Death death = new Death(reason, segment.loop().nanoTime(), isSilent, isDormant);
         death.keepsLock = segment.lifetime != null && segment.locks.areKeptBetweenCalls(segment);
@@ -146,7 +146,7 @@ public final class Death {
         }
         String advice = retried ? ". A thread from Weft.start stays dead: to retry, start a new one." : "";
         String message = describe(segment.id) + advice;
-        error = mayBeSeen(segment) ? new ThreadFailedError(message) : withoutTrace(message);
+        error = !wasDormant && mayBeSeen(segment) ? new ThreadFailedError(message) : withoutTrace(message);
         return error;
     }
 

@@ -104,14 +104,16 @@ public final class ThreadSegment extends SegmentHead {
      * handler, task, private lock or unsaved write. So it needs no voucher, and its death waits for no Java thread.
      */
     public boolean isDormant() {
-        boolean isDormant = thread == null
-                && !awaitsJob
+        return !awaitsJob
                 && frame != null
-                && lifetime == null
                 && incomingCall() == null
                 && (!hasHead() || releasedMonitor() != null)
-                && locks.anchors().length == 0
-                && loadingHere() == null;
+                && diesUnseen();
+    }
+
+    /** Whether it would run nothing if it died now. That holds if it is dormant, and also if it only awaits its turn for a Java thread. */
+    boolean diesUnseen() {
+        boolean isDormant = lacksThread() && lifetime == null && locks.anchors().length == 0 && loadingHere() == null;
         for (Frame next = frame; next != null && isDormant; next = next.outer) {
             isDormant = isQuiet(next)
                     && next.isPaused()

@@ -4,7 +4,7 @@
 The entry was unpacked, compared, checksummed, patched and packed again. Each record was parsed into an object on each node that it passed. And each of a write's two records went to the tail,
 the log and both backups by itself. Under a crowded node's options a call costs 20 to 30 instructions and `Out.raw` 80, so the number of layers counts more than what each does.
 
-**The budget was 2,000 instructions, and was missed.** A write takes about a third of what it did. The CPU of `peak` hardly moved.
+**The budget was 2,000 instructions, and was missed.** A write takes about a third of what it did. The CPU of `peak` hardly moved. The product grew by 800 lines.
 
 ## What replaced what
 
@@ -34,7 +34,8 @@ By `bin/steps`, on 4 nodes. These are means of 2 to 10 visits, or of 7 to 63 arr
 | a set arrives with a call; with a return | 1,000; 2,400 | 600; 550 |
 | a set leaves with a return | 1,900 | 1,100 |
 
-The later small changes, to the comparison of keys, the fetching of cells and acknowledgements that save nothing, were not measured by themselves.
+Later small changes, to the comparison of keys, the fetching of cells and acknowledgements that save nothing, were not measured by themselves. With them and with frames that leave,
+whose sets are smaller, a write took 3,400 in the mean of 7 visits.
 
 ## CPU
 

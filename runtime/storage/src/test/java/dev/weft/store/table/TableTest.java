@@ -444,6 +444,40 @@ public class TableTest {
         assertThat(backup.stamp()).isZero();
     }
 
+    @Test
+    void aGarbledChangeIsAppliedOrRefusedAndHarmsNoNeighbour() {
+        ChangeMaker maker = new ChangeMaker();
+        Pages pages = new Pages();
+        int refused = 0;
+        for (int round = 0; round < 20_000; round++) {
+            Table primary = new Table(pages);
+            Table other = new Table(pages);
+            byte[] value = bytes(random, 1 + random.nextInt(100));
+            for (int key = 0; key < 3; key++) {
+                Change.apply(other, maker.put(primary, 0, 2 + key, 0, 0, ref(key), value), 0, false);
+            }
+            byte[] record = maker.write(primary, 0, 9, 0, 0, ref(1), mutate(random, value));
+            int keyEnd = Change.KEYLESS_REST + record[Change.KEY_LENGTH];
+            int length = random.nextBoolean() ? record.length : random.nextInt(Records.HEADER_BYTES, record.length);
+            Records.setHeader(record, 0, length, Records.kind(record, 0), 0, 9, 0);
+            if (keyEnd < record.length) {
+                record[keyEnd + random.nextInt(record.length - keyEnd)] = (byte) random.nextInt();
+            }
+            try {
+                Change.apply(other, record, 0, false);
+            } catch (IllegalArgumentException malformed) {
+                refused++;
+                assertThat(entry(other, ref(1)).copyOfValue()).isEqualTo(value);
+            }
+            assertThat(entry(other, ref(0)).copyOfValue()).isEqualTo(value);
+            assertThat(entry(other, ref(2)).copyOfValue()).isEqualTo(value);
+            primary.clear();
+            other.clear();
+        }
+        assertThat(refused).isBetween(2_000, 18_000);
+        assertThat(pages.bytesSpokenFor()).isZero();
+    }
+
     private static byte[] restamped(byte[] record, long stamp) {
         Records.setHeader(record, 0, record.length, Records.kind(record, 0), 0, stamp, 0);
         return record;

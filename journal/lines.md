@@ -33,5 +33,4 @@ So each site that puts a line off gets a stand-in class of the same name, in a l
 - That only the calls expose. Reading the logger's static did, and so did reading `Level.FINE`.
 - That a logger in an instance field costs nothing. The codec saves it by name, and asked SLF4J's factory at each load and save. That is woven code with statics, so the load exposed the object.
 - That a count may be put off with no more ado. The next holder may read the counter, and must see it. Waiting at each read of the counter's static was not enough: a trial read it through a map, and was one short in 2 of 600 calls.
-- That waiting for the outbox is safe. `synchronized (System.out) { println(…); }` beside other printers hung the node's lines for good. One such hang is left, by the code: a thread that was started on a node holds
-  an appender's lock in its own code, outside all shared objects, and calls one there that logs.
+- That waiting for the outbox is safe. `synchronized (System.out) { println(…); }` beside other printers hung the node's lines for good. So did `System.out.format("%s", depot)` with one thread, if `toString` logged: the JDK holds the stream meanwhile. Counting the locks of woven code cannot see that, so nothing is put off above code that has reached outside.

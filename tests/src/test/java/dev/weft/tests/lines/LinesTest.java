@@ -137,6 +137,12 @@ class LinesTest {
             System.out.println("ticket " + ++tickets);
         }
 
+        @Override
+        public String toString() {
+            System.out.println("shown");
+            return "a desk";
+        }
+
         void write(String file) {
             next();
             Outside.append(file, "outside");
@@ -178,6 +184,7 @@ class LinesTest {
                 System.out.println("with the lock");
                 desk.print();
             }
+            System.out.format("%s%n", desk); // it calls toString with that lock
         }
 
         /** Whether the desk, which is on this node, is exposed after a call of it. */

@@ -2,6 +2,7 @@ package dev.weft.objects.lines;
 
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.CurrentThreads;
+import dev.weft.objects.shared.Identity;
 import dev.weft.objects.task.TaskSignals;
 import dev.weft.spi.SharedClasses;
 import dev.weft.thread.api.Line;
@@ -53,7 +54,11 @@ public final class LineSite {
             return true;
         }
         Frame frame = threads.frame();
-        if (frame == null || frame.segment == null || !frame.segment.mayPutOff() || !mayPutOff(receiver, operands)) {
+        if (frame == null
+                || frame.segment == null
+                || !frame.segment.mayPutOff()
+                || mayHoldOutsideLock(frame)
+                || !mayPutOff(receiver, operands)) {
             if (Outbox.isInUse()) {
                 threads.awaitLines(); // so that it does not pass an earlier holder's line
             }
@@ -65,6 +70,23 @@ public final class LineSite {
         TaskSignals.publishing(null, false); // it may tell of a write without the monitor
         threads.putOff(frame, line);
         return true;
+    }
+
+    /**
+     * Whether code below the frame has reached outside, and so may hold a lock that the line needs, as {@code System.out.format} does.
+     * The thread would wait for its line before it gave that up. A started thread's own code is outside, but a timer's has none.
+     */
+    private static boolean mayHoldOutsideLock(Frame frame) {
+        Frame outermost = frame;
+        while (outermost.outer != null) {
+            outermost = outermost.outer;
+            if (outermost.isExposed()) {
+                return true;
+            }
+        }
+        return frame.segment.isStarted()
+                && !(outermost.hasBody()
+                        && Identity.require(outermost.body()).type.timerMethod.equals(outermost.method()));
     }
 
     private boolean mayPutOff(Object receiver, @Nullable Object[] operands) {

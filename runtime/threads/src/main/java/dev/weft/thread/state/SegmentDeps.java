@@ -118,18 +118,7 @@ public abstract sealed class SegmentDeps extends SegmentParking permits SegmentI
                 && !frame.isExposed()
                 && !segment.isOrdinary()
                 && !segment.isDead()
-                && segment.loadingHere() == null
-                && !(segment.keepsThread() && mayHoldOutsideLock(frame));
-    }
-
-    /** It would wait for its line with a lock that the line's code may need, as {@code System.out}. */
-    private static boolean mayHoldOutsideLock(Frame innermost) {
-        for (Frame frame = innermost.outer; frame != null; frame = frame.outer) {
-            if (frame.isExposed() && FrameLocks.mayHoldPrivateLock(frame)) {
-                return true;
-            }
-        }
-        return false;
+                && segment.loadingHere() == null;
     }
 
     /** Null unless the segment is parked until some records are saved. */

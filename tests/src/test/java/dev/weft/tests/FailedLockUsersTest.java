@@ -327,7 +327,8 @@ class FailedLockUsersTest {
 
         /** Saves wait for this. */
         boolean sort(Box gate) {
-            ships.sort((one, other) -> {
+            // A view is sorted in place, which holds the saves of other calls up.
+            ships.subList(0, ships.size()).sort((one, other) -> {
                 pass(gate);
                 return one - other;
             });

@@ -59,3 +59,11 @@ Neither began with an injected fault. The planned kills and a 5 s pause of the c
 In the second run the hosts withheld up to 2 of a controller's 4 cores. The leader found itself stalled and handed over, twice. Each time all three loops went from about 30% busy to between 73 and 90%
 for some 8 s. **What they do then is not known.** The second time no grant came for 4 s, and every member gave up its incarnation. After the first waves, most evictions for a minute were for "broken" links between
 nodes on full machines, which sent 5,000 packets a second each. A machine's memory grew from 1.9 GB to 3.2 in that time. Stub members show none of this, as they have no peers.
+
+## After frames travel, and leases have a loop of their own
+
+The questions, which need machines whose packets cost as much as a real tunnel's:
+
+1. At 400 nodes, does the leader now send under 2 MB/s with its loop under 30% busy, and is no healthy member evicted through faults?
+2. Is p50 a quarter lower with frames that travel than without, in turn on the same machines?
+3. Only if the first holds: do 960 nodes start, and carry the peak through a change of leader and a pause of all controllers?

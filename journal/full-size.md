@@ -67,3 +67,72 @@ The questions, which need machines whose packets cost as much as a real tunnel's
 1. At 400 nodes, does the leader now send under 2 MB/s with its loop under 30% busy, and is no healthy member evicted through faults?
 2. Is p50 a quarter lower with frames that travel than without, in turn on the same machines?
 3. Only if the first holds: do 960 nodes start, and carry the peak through a change of leader and a pause of all controllers?
+
+The build was 1b834e11: frames travel, leases have their own loop, and the log is of format 4. It came before the lone release and the flat heads. The machines were of the same kinds as above, but another set.
+There was one run of each kind, and all of them are here. **The first question got half a yes, so 960 nodes did not run.**
+
+### 400 nodes on 100 machines, 2,000,000 objects, 7,700 plans a second
+
+The limit is the floor's variant `travel` on the same machines, as the median of three runs. Weft's rows are medians of the eight clients' 5 s samples. The load had warmed up for only 47 s.
+
+| a plan | typical, ms | slowest 1% | machines' CPU, ms | packets | failed plans |
+| --- | --- | --- | --- | --- | --- |
+| **the limit** | 33 (29 to 36) | 132 (109 to 179) | 9.4 | 34 | |
+| Weft, 25 quiet seconds, from 166 s on | **61** | **511** | 12.5 | 39 | 0 |
+| the first 50 s, with no fault but one overloaded machine | 98 | 3,707 | | | **10,275** |
+| the 30 s after a machine falls silent, beside that one | 2,144 | 16,643 | | | **27,775** |
+| after a machine's pause of 8 s | 92 | 7,031 | | | 2,062 |
+| after a node's kill | 70 | 523 | | | 213 |
+| after the leader's kill | 65 | 480 | | | 0 |
+| after all controllers pause for 5 s | 73 | 2,910 | | | 9 |
+| all 230 s, as `bench-sum` gives them | 90 | 10,822 | | | |
+
+Every counter was right. In all 9,462 interrupts were late, and 7,005 errors. One node that no fault had hit was evicted, on the overloaded machine, as frozen for most of the time.
+
+| phase, s | half of the machines | 90% | the last |
+| --- | --- | --- | --- |
+| joining a new cluster | 14 | 19 | 64; the one before it took 28 |
+
+| of a machine's 2 cores, in those 25 s | median | 90% | the most |
+| --- | --- | --- | --- |
+| computing: the carriers' own code | 0.26 | 0.33 | 0.42 |
+| computing: the collector and the compiler | 0.03 | | |
+| sending: the tunnel and its kernel threads | 0.51 | 0.60 | 0.76 |
+| sending: the carriers in the kernel | 0.09 | 0.11 | 0.13 |
+| disk: the log's threads in the kernel, and idle with a disk busy | 0.11 | | |
+| withheld by the host | 0.14 | 0.52 | 1.28 |
+| idle, waiting for messages | 0.75 | 1.04 | 1.24 |
+| *beside those:* carriers that are ready, and wait for a core | 0.43 | 0.86 | 2.22 |
+
+| the leading controller | sent | main loop | lease loop |
+| --- | --- | --- | --- |
+| with no fault | 43 KB/s, from 100 MB/s | 3 to 11% busy, from 78 | 7 to 20% |
+| while the overloaded machine listed thousands of dead threads as stuck | 6 to 26 MB/s | up to 30% | up to 25% |
+
+The lead also moved twice with no fault. Both times every machine's metrics were being scraped, and each scrape asked all controllers for a whole status. That is probably what filled the three loops in the runs of 960 nodes.
+Tools now share one status, long lists are paced, and a dead call that awaits its turn is dropped and not listed. None of those three has run at this size.
+
+### With and without frames that travel
+
+These ran in turn, with 420,000 objects. The other build was the same but for one line, which keeps every frame at home.
+
+| 35 s at the offered peak | plans done a second | typical, ms | slowest 1% of those done | failed |
+| --- | --- | --- | --- | --- |
+| frames stay | 6,863 | 153 | 1,270 | 30,829 |
+| frames travel | 6,922 | 104 | 607 | 2,896 |
+
+That is a third less, but **neither run was sound,** so it does not settle the question. One machine had collapsed in both, and the first also lost another machine's leases. Their counters were not read.
+
+### Why the last were last: one slow machine collapses
+
+In each of the three runs one machine with a slow processor fell behind and did not merely get slow. In the last run, where we looked, it had one of the hottest facilities.
+
+- It had no idle time. Its host withheld only 0.3 cores, less than from many that kept up. So withheld time alone would not have found it.
+- Its rehearsals of a crash ran for 96 to 205 s, well into the load. They now start no round after 30 s.
+- About 800 plans a second went to it and did not come back. Some 55,000 threads gathered, the oldest blocked for 118 s at that facility.
+- When the load ended it finished next to nothing for 15 s, and then 200 to 1,200 plans a second. Its collector then took a third of a core.
+
+So an overloaded node's useful work falls towards zero. Why is not known: we took no profile that shows it. Release 0.6.0 did not run on these machines, so **a regression is not ruled out,** though
+[earlier runs](scale.md#the-first-fault-overloaded-every-machine) saw the like. This is the first thing to reproduce, on one machine, with one node held to a fraction of a core.
+
+One `weft prepare` of 222 failed, and one had not ended after 4 minutes. Two ran at once on each machine. We kept no output of either.

@@ -1,5 +1,6 @@
 package dev.weft.tests.swarm;
 
+import java.util.concurrent.Executors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.config.ClusterConfig;
@@ -26,7 +27,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Three real controllers carry a {@link Swarm} of a thousand busy nodes through faults. It needs eight cores and 8 GB. */
+/** Three real controllers carry a {@link Swarm} of a thousand busy nodes through faults. It needs eight cores and 10 GB. */
 @Tag("long")
 class SwarmTest {
     private static final int NODES = 1_000;
@@ -57,12 +58,16 @@ class SwarmTest {
         awaitWell("the start", Duration.ofMinutes(2));
         assertThat(status().evictions()).isEmpty();
 
+        admin.awaitReady(MINUTE);
+        awaitWell("it was ready", SOON);
         long epoch = figure("epoch");
         Thread.sleep(12_000);
-        assertThat(figure("epoch")).as("saves and rates make no epoch").isEqualTo(epoch);
+        assertThat(figure("epoch")).as(() -> "saves and rates make no epoch:\n" + tail(swarm, 80)).isEqualTo(epoch);
         for (Command controller : controllers) {
             assertThat(lastNumber(SENT, controller.output())).as("KB/s at rest").isLessThan(NODES / 2);
         }
+
+        askForTheStatusFromEachMachine();
 
         swarm.send("silence");
         Thread.sleep(1_000);
@@ -94,6 +99,15 @@ class SwarmTest {
         assertThat(controllers).allSatisfy(each -> assertThat(each.output()).doesNotContain("Handed over"));
     }
 
+    /** As when the metrics of all machines are read at once. */
+    private void askForTheStatusFromEachMachine() {
+        try (var machines = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int machine = 0; machine < NODES / 4; machine++) {
+                machines.execute(this::status);
+            }
+        }
+    }
+
     private void start() throws IOException, InterruptedException {
         for (int index = 0; index < 3; index++) {
             try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
@@ -108,7 +122,10 @@ class SwarmTest {
         Path home = Installation.current().home();
         List<String> options = List.of(
                 "@" + home.resolve("conf/common.options"),
-                "-Xmx5g",
+                "-Xms8g",
+                "-Xmx8g",
+                "-Xmn2g",
+                "-XX:+UseParallelGC",
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=error",
                 "-cp",
                 Programs.classPath(TestCluster.APP, home.resolve("lib/*")));
@@ -145,17 +162,17 @@ class SwarmTest {
         long start = System.nanoTime();
         while (!swarm.output().endsWith(" well")) {
             assertThat(Duration.ofNanos(System.nanoTime() - start))
-                    .as(() -> "the time since " + after + ":\n" + tail(swarm)
-                            + controllers.stream().map(SwarmTest::tail).toList())
+                    .as(() -> "the time since " + after + ":\n" + tail(swarm, 20)
+                            + controllers.stream().map(each -> tail(each, 20)).toList())
                     .isLessThan(limit);
             Thread.sleep(100);
         }
         IO.println("Well " + (System.nanoTime() - start) / 1_000_000 + " ms after " + after);
     }
 
-    private static String tail(Command process) {
+    private static String tail(Command process, int count) {
         List<String> lines = process.output().lines().toList();
-        return lines.stream().skip(Math.max(0, lines.size() - 20)).collect(Collectors.joining("\n", "", "\n"));
+        return lines.stream().skip(Math.max(0, lines.size() - count)).collect(Collectors.joining("\n", "", "\n"));
     }
 
     private long figure(String name) {

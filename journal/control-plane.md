@@ -42,3 +42,26 @@ A wrong guess: that a pause of 5 s would now fail no parked thread. In 37 of 40 
 
 With the first patch for the stamps, that seed had an error after 5 s. The patch only shifted the timing. A heartbeat that a cut link had held for 3 s put a call to rest, as of the time when it left.
 The next tick woke the call, since a member of its chain had long been silent. But by then it had inherited the origin's newest blanket, 2.8 s ahead, and its error waited for that. A call now comes to rest only if its members have been heard lately, by the present clock.
+
+## What filled all three loops for 8 s
+
+It was taken for a cost of changing the leader, and it was the cause of the change. With stubs, stopping the leader for 1.6 s raised the others' loops only from 14% to about 35%, and a profile showed nothing new.
+
+On 400 real nodes the log of the loops' load then showed one turn of 0.8 to 2.6 s of CPU on all three main loops at once, twice, exactly 40 s apart. The lease loops were on time, so it was no collection.
+A follower had sent as much as one status for each machine. Reading a machine's metrics asks every controller for the status, and that judged every shard twice, in about 20 ms. So the cost was machines times shards.
+The followers' beats stopped meanwhile, and the leader handed over because it heard nobody.
+
+ASK
+
+Tools that ask at about the same time now share one status, and a map's health is worked out once. A leader waits 3 s for followers that are connected but silent.
+
+## What else the real nodes showed
+
+One overloaded machine listed 3,400 stuck threads, and the list changed five times a second. Each change went whole to every member: 13 to 26 MB/s for a minute. Long lists now share 2 MB/s, unless a barrier's end needs them.
+Sending only what changed in a list would be better, and is not built.
+
+## Not built
+
+- A joiner that is still meeting the others can be a tracker of threads' heads.
+- `weft drain` and `weft status --wait` wait for every shard to be fully copied, not only that machine's.
+- Every member gets every line of the map. At 4,000 nodes a change of the whole map would be about 10 GB, so views would have to be thinner or be passed on by the nodes.

@@ -51,7 +51,10 @@ On 400 real nodes the log of the loops' load then showed one turn of 0.8 to 2.6 
 A follower had sent as much as one status for each machine. Reading a machine's metrics asks every controller for the status, and that judged every shard twice, in about 20 ms. So the cost was machines times shards.
 The followers' beats stopped meanwhile, and the leader handed over because it heard nobody.
 
-ASK
+| 240 tools ask 960 stubs' controllers at once, one run each | all answered after | main loops | hand-overs |
+| --- | --- | --- | --- |
+| with only the stamps out of the view | 9.6 s | 79 to 87% busy for 6 s, and over half for 10 | 4 |
+| now | 1.1 s | the leader's 8% | 0 |
 
 Tools that ask at about the same time now share one status, and a map's health is worked out once. A leader waits 3 s for followers that are connected but silent.
 
@@ -59,6 +62,13 @@ Tools that ask at about the same time now share one status, and a map's health i
 
 One overloaded machine listed 3,400 stuck threads, and the list changed five times a second. Each change went whole to every member: 13 to 26 MB/s for a minute. Long lists now share 2 MB/s, unless a barrier's end needs them.
 Sending only what changed in a list would be better, and is not built.
+
+## With 960 stubs
+
+[Scale](../docs/scale.md#the-controllers) has the last run. An earlier one had 3.7 s, 4.1 s and 7.4 s for its three failovers.
+
+One run on a machine with a load of 85 on 32 cores did not recover from the loss of every lease. The stubs' own process stopped twice for over 6 s, probably to collect, and each time all were evicted again.
+That is why blame now comes eight times more slowly when two thirds of a large cluster are silent. On a machine as full, `SwarmTest` once saw 8 epochs in its quiet 12 s. The cause is not known. It now prints the stubs' state if that recurs.
 
 ## Not built
 

@@ -162,8 +162,9 @@ final class Watch {
         if (tick % slowness(quiet) == 0) {
             members.values().forEach(member -> member.silence++);
         }
-        evictionIsOverdue =
-                members.values().stream().anyMatch(member -> member.silence >= SILENT_TICKS + VERDICT_TICKS);
+        // Members must not wait for slow blame to bring their errors.
+        evictionIsOverdue = slowness(quiet) == SLOWNESS_WITH_MANY
+                || members.values().stream().anyMatch(member -> member.silence >= SILENT_TICKS + VERDICT_TICKS);
         long now = loop.nanoTime();
         granted.values().removeIf(last -> now - last.overAt >= 0);
     }

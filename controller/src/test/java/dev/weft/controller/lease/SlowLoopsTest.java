@@ -139,7 +139,9 @@ class SlowLoopsTest {
                 .toList();
         cluster.settle();
         clients.forEach(client -> client.host.pause());
-        world.run(12_000);
+        world.run(3_000);
+        assertThat(a.client.evictsInTime()).isFalse();
+        world.run(9_000);
         assertThat(cluster.status().evictions()).isEmpty();
         world.await(5_000, () -> a.view().members().size() == 3);
     }

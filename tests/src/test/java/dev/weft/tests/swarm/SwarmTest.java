@@ -1,6 +1,5 @@
 package dev.weft.tests.swarm;
 
-import java.util.concurrent.Executors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.config.ClusterConfig;
@@ -19,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -62,7 +62,9 @@ class SwarmTest {
         awaitWell("it was ready", SOON);
         long epoch = figure("epoch");
         Thread.sleep(12_000);
-        assertThat(figure("epoch")).as(() -> "saves and rates make no epoch:\n" + tail(swarm, 80)).isEqualTo(epoch);
+        assertThat(figure("epoch"))
+                .as(() -> "saves and rates make no epoch:\n" + tail(swarm, 80))
+                .isEqualTo(epoch);
         for (Command controller : controllers) {
             assertThat(lastNumber(SENT, controller.output())).as("KB/s at rest").isLessThan(NODES / 2);
         }

@@ -34,6 +34,21 @@ some 15 µs a segment in all, nearly all of it in the first loads of objects tha
 A dormant segment that the sweep has not reached is still alive. It can wake in only two ways, by a head that arrives or by the end of its wait, and both look at the view first.
 The same two places look at its voucher, so a blanket that lapses does nothing to it.
 
+## Measured
+
+On a guest whose other cores were busy, with frames that leave with their calls. That makes most of these waiters one segment each, so only a fifth of them die.
+
+| case | runs | result |
+| --- | --- | --- |
+| one kill among 240,000 waiters; 5 nodes on 6 cores, 1,000 plans a second | 2 | no second under 900 plans; the last of 47,000 errors after 2.6 and 1.5 s; nobody else evicted |
+| the same among 120,000 whose six outer frames each have a `finally`; 8 cores | 2 | **service is back after 11 and 12 s**, and the last errors take as long; nobody else evicted. A third run, on starved cores, had not recovered after 11 s |
+| a node falls silent under `peak` at 4,000 a second; 5 nodes on 6 cores | 2 | the slowest error took 3.9 and 4.3 s. Before, most took over 5 s |
+| 100,000 of 1,000,000 waiters are cancelled from six clients; 8 cores | 1 | done in 4.2 s. Other plans' p99 was 417 ms in the first half second, then 253, then at most 121; it was 36 before |
+| a roll of 5 nodes under 30,000 waiters, on 2 cores | 1 | nobody evicted, and every plan booked |
+| 36 nodes with TLS on 3 cores; half are frozen for 7 s, twice | 1 | ready again after 13 and 5 s, with 4 and 0 new connections of 630. Only the frozen were evicted, but for one node during the cold start |
+
+With a silent node among those 120,000 with handlers, and a seventh of a core for each client, one client was evicted because its loop was stuck for 3 s.
+
 ## One slow machine among 100
 
 On 400 nodes, one machine with a hot key and no idle time fell seconds behind. Origins gave its calls up, and its nodes listed up to 3,465 threads each as stuck, with no fence open. The lists cost the leader 13 to 26 MB/s.
@@ -42,10 +57,12 @@ nothing is listed for being slow unless a barrier waits for it. That has not bee
 
 ## What is left
 
-- A frame whose call lies in a `try` is not dormant, and the frames further in must ask it. Those threads take the old way, in slices, and the barrier waits for them.
+- A frame whose call lies in a `try` is not dormant, and the frames further in must ask it. Those threads take the old way, in slices, and the barrier waits for them: about 80 µs a segment, with a flat profile. It need wait only for those that may hold a monitor on the lost node, but cannot yet tell.
 - An origin spends about 45 µs on each error, mostly in waking a parked stack that has to be deoptimised. So tens of thousands of errors on one origin take longer than 5 s.
+- Nothing holds back the calls to one overloaded node. On 400 nodes, a slow machine with the hottest key came to have 55,000 threads queued, and served next to nothing for two minutes. No origin's window is near full by then.
+- Twice a start or a `weft prepare` has hung for minutes on a starved machine. The cause is not known. The warm-up is now given up after 60 s, and logs all stacks.
 
 ## Mass cancels
 
 Interrupted threads went first for 20 ms of every 25, however many there were, and a sender searched for each cancel that had no answer after 30 ms. A node took up to
-20,000 interrupts from one socket in one turn. Now 512 cancels are under way at a time, and threads whose interrupt is late already share the carrier equally with the rest.
+20,000 interrupts from one socket in one turn. Now 512 cancels are under way at a time, or 96 once they are late. With 512 throughout, other plans took 200 ms for 1.5 s of the run above. And threads whose interrupt is late already share the carrier equally with the rest.

@@ -11,4 +11,4 @@ call a shared object, the result is refused. A field's own serializer runs whate
 
 **Tests.** `HttpSecretsTest` has 17 shapes, and `HttpValuesTest.soIsAValueThatItsClassMasks`.
 
-**Left.** A class with no mark is still its fields, private ones too. Mix-ins are set up in a mapper, and so are unknown. Jackson 2 is run by no test.
+**Left.** A class with no mark is still its fields, private ones too. Mix-ins are set up in a mapper, and so are unknown. Jackson 2 is run by no test; 2.17 was tried by hand with three shapes.

@@ -442,7 +442,7 @@ class ObjectFailoverTest {
             Lane lane = fresh(Lane.class);
             Library library = new Library();
             library.failInside(() -> lane.refreshInAStream(way, library));
-            lane.set();
+            retrying(lane::set); // the failed call's leaving can fail the object over just as this enters
             library.letWorkerOut();
             found.put(way, retrying(lane::show));
         }

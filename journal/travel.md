@@ -82,3 +82,9 @@ With only the last call, the way out is the same as before, hop for hop, and onl
 
 A dozen tests paused a frame in its object by making a wait its last statement. Those frames now left. One test failed, rightly: its frame had saved its write as it left, so nothing could erase it.
 The others passed, and no longer tested what they were for. `Staying.here()` keeps such a frame in place.
+
+## Not yet shown
+
+`weft check` has had no clean run with frames that travel. With seed 75, and four nodes on three cores, nothing was lost or wrong, but the run failed.
+Some 1,800 errors came late, the slowest after 5.24 s, and so did 8 time limits. One waiter failed that no fault had touched.
+The slowest errors and the waiter's came from a client that was evicted after a majority of the controllers had restarted. The same seed was not run without travel, so travel is not cleared.

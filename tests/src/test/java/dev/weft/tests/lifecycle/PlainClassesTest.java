@@ -59,6 +59,15 @@ class PlainClassesTest {
                 @Shared public static class Stays extends Shelf {}
                 @Shared public static class ByArgument extends Shelf {}
                 @Shared public static class ByResult extends Shelf {}
+                static int reached;
+                @Shared public static class Leaking extends Shelf {
+                    public synchronized String reachOutsideAndTake(Source from) { reached++; take(from); return show(); }
+                }
+                @Shared public static class Stranger {
+                    public String change() {
+                        try { ((Telling) Telling.last).n++; return "changed"; } catch (RefusedError e) { return "refused"; }
+                    }
+                }
                 @Shared public static class ByHelper extends Shelf {}
                 @Shared public static class ByOrder extends Shelf {}
 
@@ -71,6 +80,8 @@ class PlainClassesTest {
                             stays.name(new LinkedHashMap<>());
                             Weft.get(ByArgument.class, "a").put(List.of(new Telling()));
                             Weft.get(ByResult.class, "a").take(Weft.get(Source.class, "a"));
+                            Weft.get(Leaking.class, "a").reachOutsideAndTake(Weft.get(Source.class, "a"));
+                            System.out.println("a stranger's change is " + Weft.get(Stranger.class, "a").change());
                             Shelf.class.getDeclaredMethod("forget").invoke(Weft.get(ByHelper.class, "a"));
                             Weft.get(ByOrder.class, "a").name(new LinkedHashMap<>(4, 1, true));
                         }
@@ -147,7 +158,7 @@ class PlainClassesTest {
             Path log = cluster.local().processes().getLast().log();
 
             assertThat(Programs.runEmbedded(app, "App", cluster.dir().toString()))
-                    .contains(shown);
+                    .contains(shown, "a stranger's change is refused");
             assertThat(Files.readString(log))
                     .contains("App$ByArgument are not plain once they have met a value of App$Telling")
                     .contains("App$ByResult are not plain once they have met a value of App$Telling")

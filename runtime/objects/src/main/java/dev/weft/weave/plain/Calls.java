@@ -239,13 +239,23 @@ final class Calls {
         String owner = target.owner();
         if (LineCalls.isOfLogging(owner) && !owner.startsWith("java/")) {
             String result = target.resultType();
-            return Effect.logging(
-                    result.endsWith("Builder") ? Gives.VIEW : JdkMethods.isContainer(result) ? Gives.NEW : Gives.VALUE);
+            return Effect.logging(givesOfLogging(result));
         }
         if (LineCalls.isMeter(owner)) {
             return Effect.OUTSIDE;
         }
         return program.isOwn(owner) ? null : JdkMethods.maybeOf(owner, target.name(), target.type(), target.isStatic());
+    }
+
+    /** Log4j's {@code traceExit} and {@code throwing} give their argument back. */
+    private static Gives givesOfLogging(String result) {
+        if (result.endsWith("Builder")) {
+            return Gives.VIEW;
+        }
+        if (JdkMethods.isElement(result) || JdkMethods.isThrowable(result)) {
+            return Gives.ELEMENT;
+        }
+        return JdkMethods.isContainer(result) ? Gives.NEW : Gives.VALUE;
     }
 
     Set<Node> invokeDynamic(Site site, InvokeDynamicInstruction call, List<Set<Node>> operands) {

@@ -110,7 +110,7 @@ public final class Causality {
         if (frame != null && frame.isExposing() && frame.resident == resident) {
             markExposed(frame);
         } else if (resident.isExposed() && isPlain(resident)) {
-            resident.endExposureIfOver();
+            resident.endExposureIfOver(saveTracker.hasQueueAt(resident));
             if (!resident.isExposed()) {
                 segment.endSaveWait();
                 saveTracker.exposureEnded(resident);

@@ -66,6 +66,11 @@ public final class SaveTracker {
         return false;
     }
 
+    boolean hasQueueAt(ResidentObject resident) {
+        Turns queue = turns.isEmpty() ? null : turns.get(resident);
+        return queue != null && !queue.isEmpty();
+    }
+
     /** Nobody need wait to run in the object any longer. */
     void exposureEnded(ResidentObject resident) {
         Turns queue = turns.isEmpty() ? null : turns.remove(resident);

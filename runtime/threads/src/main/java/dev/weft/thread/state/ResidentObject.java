@@ -172,8 +172,8 @@ public final class ResidentObject extends ResidentSaver {
     }
 
     /** For a plain body: ends its exposure unless a frame still needs that. */
-    public void endExposureIfOver() {
-        if (exposure != null && maker() == null && !exposure.hasFrames()) {
+    public void endExposureIfOver(boolean hasQueue) {
+        if (exposure != null && maker() == null && exposure.isOver(hasQueue)) {
             exposure = null;
         }
     }

@@ -15,7 +15,32 @@ took a hot object from 65,000 calls a second to 709. Each save woke every waiter
 | A static initialiser waits for the saves, and exposes nothing | the first use of a helper class with a logger |
 | Waiters take turns | the collapse of an object that must stay exposed |
 
-With 256 callers of one object on 3 nodes, all on 3 cores of a busy guest, one run each: 32,000 calls a second with no line, 36,200 with one that is off, and 33,700 with a counter.
+## Figures
+
+Calls a second of one plain object, from 256 callers. Three nodes, their controllers and the client shared 3 cores of a busy guest. Each figure is one run of 2 or 3 s, so only the ratios count. The line goes through
+`java.util.logging`'s formatter to `/dev/null`.
+
+| each call | first run | later runs |
+| --- | --- | --- |
+| only books | 33,900 | 50,100; 48,100 |
+| has a line that is off | 38,600 | |
+| has a line that is on | 19,700 | 40,700 |
+| only books, and its caller logs that line | 26,500 | 59,200 |
+| adds to a static `LongAdder` | 39,000 | 87,700 |
+| only books, after one call has assigned a static | 43,000 | 56,800 |
+| assigns a static in one call of 1,000 | 40,900 | 45,400 |
+| has a line that is on, in a class that is not plain | 21,500 | |
+| only books after one call has assigned a static, in a class that is not plain | 900 | |
+
+If every call assigns a static, the object takes one write for each save. There turns alone count:
+
+| callers | 0.6.0 | now | if exposure ends between any two calls |
+| --- | --- | --- | --- |
+| 16 | 402 | 1,160 | 178 and 298 |
+| 256 | 344 | 1,130 | 167 |
+| 2,000 | 267 | 852 | 186 |
+
+The last column was the first version. Whenever the exposure ended, the whole queue moved on to the monitor, and the next holder began it anew. So while there is a queue it now lasts for about three more calls.
 
 ## Options for the outbox
 
@@ -34,3 +59,5 @@ So each site that puts a line off gets a stand-in class of the same name, in a l
 - That a logger in an instance field costs nothing. The codec saves it by name, and asked SLF4J's factory at each load and save. That is woven code with statics, so the load exposed the object.
 - That a count may be put off with no more ado. The next holder may read the counter, and must see it. Waiting at each read of the counter's static was not enough: a trial read it through a map, and was one short in 2 of 600 calls.
 - That waiting for the outbox is safe. `synchronized (System.out) { println(…); }` beside other printers hung the node's lines for good. So did `System.out.format("%s", depot)` with one thread, if `toString` logged: the JDK holds the stream meanwhile. Counting the locks of woven code cannot see that, so nothing is put off above code that has reached outside.
+- That a frame counts as exposed while it waits to be. Its own retry found no exposed frame, ended the exposure, and went outside with unsaved records. Three hundred seeds had passed, because the simulation's
+  wrapper for the bank hid which objects were plain. A cluster test of counts found it, and the mutant `exposure-ends-early` now fails 22 seeds of 24.

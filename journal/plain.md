@@ -54,6 +54,8 @@ It then read the proof, and tried 67 classes on it. Sixteen were shown to be wro
 | A result or an element that was missed | `Matcher.appendTail` returns its argument; `toMap` merges with what a supplied map holds; `within` wraps an exception |
 | Calls that no code of the class makes | the codec's `hashCode` of a key; `equals` of another map, which reorders this one |
 
+Two more batches, of 63 and 55 classes, found three kinds more: `java.time`'s exceptions counted as values, and Log4j's `traceExit` and `Properties.setProperty` give back what they were given or had.
+
 The generated classes had found none of these, since their steps came from the same head as the list.
 
 ## What it leaves

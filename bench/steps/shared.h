@@ -4,7 +4,7 @@
 #include <sys/mman.h>
 
 #define NANOS 1000000000
-#define LONGEST_BATCH 1000000
+#define LONGEST_BATCH 400000
 
 /* step.c moves to ASKED, STEPPING and IDLE, and the carrier to the others. */
 enum state { IDLE, ASKED, CAUGHT, STEPPING, DONE };

@@ -21,7 +21,6 @@ public final class Edits {
     /** Bytes that have moved are not looked for up to this length, since sending them all costs less than the search. */
     private static final int SMALL_BYTES = 1024;
 
-    private static final int SEARCHED_BYTES = 256;
     private static final int HEAD_BYTES = 2;
     private static final int COUNT_BITS = 3;
     private static final int COUNT_MASK = (1 << COUNT_BITS) - 1;
@@ -64,7 +63,7 @@ public final class Edits {
             return false;
         }
         for (int at = 0; at < length; at += Long.BYTES) {
-            int same = sameFrom(at, before, after);
+            int same = Arrays.mismatch(before, at, length, after, at, length);
             if (same < 0) {
                 break;
             }
@@ -79,20 +78,6 @@ public final class Edits {
             }
         }
         return true;
-    }
-
-    /** How many bytes from that place on are alike, or -1 if all of {@code after}'s are. The JDK's search takes long to begin. */
-    private static int sameFrom(int from, byte[] before, byte[] after) {
-        int length = after.length;
-        if (length - from > SEARCHED_BYTES) {
-            return Arrays.mismatch(before, from, length, after, from, length);
-        }
-        int at = from;
-        while (at < length - Long.BYTES && Bytes.i64(before, at) == Bytes.i64(after, at)) {
-            at += Long.BYTES;
-        }
-        long differences = word(before, length, at) ^ word(after, length, at);
-        return differences == 0 ? -1 : at - from + Long.numberOfTrailingZeros(differences) / Byte.SIZE;
     }
 
     /** The word at that offset of a value that ends at {@code length}, with zeros past that. */

@@ -13,3 +13,110 @@ Three rounds of tuning had hardly moved that. So layers are replaced one by one,
 | the thread's own handler of `SIGTRAP`; chosen | 16 |
 
 Each step leaves the guest, so three million take most of a minute. That gives some tens of visits. A method that was inlined counts as its caller.
+
+## The counts
+
+Instructions in a visit that loads its object and writes 16 bytes, as means of three visits before and ten now. A row that is not bold, down to the store's write, is a part of the bold one above it.
+The store's and the sets' own gains are in [the write path](write-path.md).
+
+| | f70612c7 | now | budget | what changed |
+| --- | --- | --- | --- | --- |
+| **entering, with the load** | 7,980 | 4,320 | | loading ahead: one step and no maker |
+| reading the state | 2,290 | 770 | | generated code |
+| **entering the block** | 3,660 | 3,030 | | a plain object's hooks return at once |
+| **the release, without the store's write** | 10,300 | 6,440 | 1,000 | the lone release: one step and no saver |
+| encoding | 2,280 | 950 | | generated code, into the state's own array |
+| finding the changed bytes | 1,650 | 1,070 | | the write path's edits |
+| **the store's write, with the sets** | 16,800 | 6,200 | 2,000 | |
+| reading the arguments | 2,800 | 1,220 | | generated code |
+| writing them | 2,090 | 830 | | generated code |
+| writing a head; a travelling one took 2,890 | 1,490 | 1,500 | 1,500 for all four | a fixed part |
+| reading its chain and baggage; a travelling one took 1,800 | 560 | 940 | | a fixed part |
+
+**The budgets were missed by far.** The whole visit went from 67,600 to 51,200, and it now also leaves its object, which took a return of 16,000 more. Its call arrives in 6,100.
+
+### Time
+
+`bench peak --rate 7700 --kill-node --seconds 30` ran three times for each commit, in turn, on an idle 32-vCPU AMD EPYC guest. CPU is in µs a plan. The pacer fills whatever cores there are, so it falls with them.
+
+| code | clusters side by side | cores | held | p50, ms | p99, ms | CPU |
+| --- | --- | --- | --- | --- | --- | --- |
+| f70612c7 | 3 | 12 | 2 of 3 | 13 to 16 | 43, 43, 52 | 1,150 |
+| | | 10 | none | 18 to 23 | 408, 51, 641 | 1,030 to 1,060 |
+| | | 8 | none | 29 to 40 | 122, 77, 116 | 870 to 905 |
+| with these steps, as at 2585a2f2 | 4 | 8 | none | 34 to 37 | 101, 143, 161 | 870 to 880 |
+| | | 8, with `-Xmx1536m` | none | 33 to 39 | 84, 155, 165 | 870 to 880 |
+| | | 7 | none | 37 to 51 | 142, 177, 194 | 790 to 800 |
+| | | 6 | none | 45 to 51 | 154, 157, 130 | 720 |
+
+One run on 6 cores had five violations, with a slowest interrupt of 245 ms, and two runs of f70612c7 had one each. The small heap took 6.3 GB for 9.2.
+
+**This shows no gain, and is worse than an earlier series.** There 1b834e11, which lacks these steps, held 8 cores three times with a p99 of 39 to 42, and had 80 to 92 on 6. That series had three clusters on 20 cores, where this had four on 29, with one disk and one memory bus.
+Whether that or a change between the two commits is the cause **is not known**. One run of these steps on 6 cores, without the later changes to fencing and lines, had a p50 of 30, a p99 of 67 and 631 µs.
+Time one cluster alone at both commits before anything else.
+
+## What was built
+
+| step | how | why so |
+| --- | --- | --- |
+| Loading ahead | A thread reads a small state before it enters. Its step takes the body if the object still has that state and no other body | A maker cost a second step and two more holds of the lock. A load under the lock would have had to rule out every class initialiser |
+| The lone release | The holder encodes a draft with nobody stopped, and writes it if no other thread has been in the object since (`LoneRelease`) | It needs no proof, so it serves every class that the direct codec takes. Encoding under the lock would have needed a list of harmless types |
+| Flat codecs | Straight code for a class of numbers, scalars and arrays, with its description as constants. It is made at the 200th use | See below |
+| Plain objects | One predicate, `Frame.onlyReads`, makes a reader's marks count for nothing | See below |
+| Flat heads | A fixed part for the call, its baggage and its journey. Rare parts are behind one test | It adds about 70 bytes to a hop |
+
+**A cell is not the object.** The design was to compare fields with a cell, and emit the words that differ. Generated code now encodes a flat state in 510 instructions, and one pass finds the edits.
+A direct comparison would save about 400 more, and would be a second description of the format. So each stored state is what the codec writes by construction, and `RandomClassesTest` holds the generated code to the general walk.
+
+**Plain objects got a predicate, not an interface.** Two implementations of the hooks of `UnlockedWrites` were to be chosen for each object. But thirty other places read a frame's marks: deaths, undoing, a waiting saver.
+Each would have taken an unwatched reader for a writer, and could have saved half a hold. With the predicate they all see a call that has only read numbers. The marks are still made, so they count at once if the object stops being plain.
+
+### Lists and maps
+
+[These stops](attempts/stops-with-collections.patch) have a list of up to 16 longs and a map of four strings. Reading such a state went from 11,400 to 9,000, and writing it from 9,300 to 7,200. The visit went from 81,900, with a return of 36,700 to follow, to 70,000 with none.
+So the codec is a fifth cheaper, and **not twice as cheap**. Collections are filled with no graph node, a short string is found by its bytes, and boxed numbers go in one loop. That loop and a quicker comparison of strings were worth 1,800 of the reading.
+
+Every release still encodes the whole state, and every cold call reads it. In a plain object the marks are exact, so the bytes of an unmarked field could be copied from the last state.
+That needs each field's range in the state, and a rule for when numbers of objects and types shift. It was not built.
+
+## Wrong guesses
+
+- **One table-driven codec was to be as quick as generated code,** and smaller. It was built first: 1,870 to read a state, 2,380 to write it and 2,460 to read the arguments, against 2,290, 2,280 and 2,800 before.
+  Under a crowded node's options a small method costs about 90 instructions, where 30 were guessed. It is a real call, each reference has a barrier, and no check is hoisted or left out. Only code with no calls is cheap.
+- **The JDK's quick copies were to be quick.** With the trap limits at zero the compiler does not use its own forms of `Arrays.copyOf` and `allocateInstance`. A blank object took 440 instructions, and a ranged `Arrays.mismatch` about 200.
+- **A loop over words was to find the changed bytes sooner** than `Arrays.mismatch`. It took 1,070 for 1,120, and was taken back.
+- **Fewer instructions were to be as much less time.** In a profile on 6 cores the nodes' carriers still took 380 µs a plan outside the kernel, and no Java method had over 10. The longest were those that first touch a cell, a table or new memory.
+
+## The model holds through a kill
+
+[The model](attempts/flat-core-model.patch) of a flat core has ten JVMs, with the work that safety needs written by hand. It now interrupts a tenth of the plans, and its quotes wait 3.9 s.
+A node ends a third of the way in. The others take its keys, free the slots of the dead plans, and send its 157 MB of copies. The driver starts those plans again within 3 s.
+It ran at 7,700 plans a second on **4 cores**, beside a process that took 0.35 of them for the controllers. The machine's other cores were busy. Times leave out the 10 s after the kill.
+
+| gap, ms | p50 | p99 | p99.9 | slowest interrupt | plans that failed | µs a plan, nodes and clients |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1.6 | 23 | 33 | 43 | 13 | 21,636 | 144 |
+| 2 | 28 | 39 | 43 | 13 | 21,642 | 130 |
+| 1.6 | 22.5 | 31.5 | 35.5 | 12 | 21,999 | 128 |
+
+So the design stands. The model still has no rescue of records, compaction, resending or clients' threads, and none of its frames travel.
+
+## A plan for slots
+
+What is left of a visit is mostly the making and unmaking of its objects: a segment, a route, a resident object, a frame, an identity and a virtual thread's job, each put into a table or a list and taken out again.
+A frame that travels makes all of those for one stretch of code that never waits. So the first slot is **no slot at all**: a visit that ends within one hold of the loop needs no state that anybody else can see.
+In this order, each step for all calls:
+
+1. **Let each protocol take its view of a thread from a `Head`,** a value with the baggage's fields, the chain and the passed members. Today `Heartbeats`, `Vouchers`, `Interrupts` and `Causality` each read and write `ThreadSegment`.
+   Split `arrived`, `stepped` and `leaving` into a function of the head, and the listing of a segment. Only a thread that parks needs the listing. It is about 3,500 of a hop.
+2. **Make a segment only when a thread first waits,** from its head. That is the one conversion, and it is in `SegmentParking`. An earlier tier had five, and missed one. A step that is done at once then needs neither `beginStep` nor `endStep`:
+   one test of lease, voucher and chain serves a whole stretch, as long as the stretch is bounded.
+3. **Bound the stretches.** The proof already has each plain method's loops and calls. A method with no loop, no wait and only a last call may run on the loop's own turn. Any other gets a thread, as today.
+   Code that is not compiled yet must get a thread too, or interrupts are late from cold: count uses, as the flat codecs do.
+4. **Make a resident object only when a thread stays in it.** A cold visit then reads the cell into a body, runs, encodes and edits. `Owners.open` must still ask for loans, intents and stuck locks; those are three empty tables nearly always, so one flag can stand for them.
+   The monitor is taken by being the only thread, and the chain gets its entry only if the call leaves while holding it.
+5. **Generate each operation's entry,** from request bytes to the method's arguments and from its last call's arguments to the next request. That drops the arrays of boxes, the handle, `Ref.of`'s second copy and four look-ups of the current frame: about 6,000.
+6. **Then slots proper,** for frames that wait: the base at its call, and the waiter at its quote. They are two of a plan's nine frames, so they come last.
+
+The switch that gives every call a thread is then simply the bound of step 3 set to nothing. The simulation's stand-ins must take both ways, as they now do for loading ahead and drafts. They do not yet have plain readers.
+Steps 1 to 4 should bring a visit to about 15,000, of which the store and the sets are 9,000. So those must halve again too.

@@ -71,7 +71,7 @@ final class ConditionWatch {
     /** Something may have been added to the log. */
     void lookSoon() {
         stalls.keepWatching();
-        if (!lookDue && (store.durable() < store.appended() || noRoomLooks > 0 || isNews())) {
+        if (!lookDue && (store.awaitsDisk() || noRoomLooks > 0 || isNews())) {
             lookDue = true;
             durable = store.durable();
             loop.schedule(LOOK_NANOS, this::look);
@@ -80,7 +80,7 @@ final class ConditionWatch {
 
     private void look() {
         lookDue = false;
-        stalledLooks = store.durable() == durable && durable < store.appended() ? stalledLooks + 1 : 0;
+        stalledLooks = store.durable() == durable && store.awaitsDisk() ? stalledLooks + 1 : 0;
         noRoomLooks = Math.max(0, noRoomLooks - 1);
         report();
         lookSoon();

@@ -63,6 +63,9 @@ public interface Store {
     /** The log position up to which changes are on disk. All that was found at the start is. */
     long durable();
 
+    /** Whether some change is not yet on disk. It passes nothing on, so a {@link Sender} may ask. */
+    boolean awaitsDisk();
+
     /** So much awaits the disk that writers should wait for {@link Listener#durable}. */
     boolean congested();
 

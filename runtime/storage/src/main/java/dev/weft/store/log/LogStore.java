@@ -200,6 +200,11 @@ public final class LogStore implements Store, Closeable {
     }
 
     @Override
+    public boolean awaitsDisk() {
+        return log.durable() < log.appended() || copies.hasFreshRecords();
+    }
+
+    @Override
     public boolean congested() {
         return log.congested();
     }

@@ -59,5 +59,6 @@ So each site that puts a line off gets a stand-in class of the same name, in a l
 - That a logger in an instance field costs nothing. The codec saves it by name, and asked SLF4J's factory at each load and save. That is woven code with statics, so the load exposed the object.
 - That a count may be put off with no more ado. The next holder may read the counter, and must see it. Waiting at each read of the counter's static was not enough: a trial read it through a map, and was one short in 2 of 600 calls.
 - That waiting for the outbox is safe. `synchronized (System.out) { println(…); }` beside other printers hung the node's lines for good. So did `System.out.format("%s", depot)` with one thread, if `toString` logged: the JDK holds the stream meanwhile. Counting the locks of woven code cannot see that, so nothing is put off above code that has reached outside.
+  Three threads could still deadlock through the one queue. So threads go on without their lines once the code of one has queued for a monitor for a second. A deadlock through a `Lock` is not seen.
 - That a frame counts as exposed while it waits to be. Its own retry found no exposed frame, ended the exposure, and went outside with unsaved records. Three hundred seeds had passed, because the simulation's
   wrapper for the bank hid which objects were plain. A cluster test of counts found it, and the mutant `exposure-ends-early` now fails 22 seeds of 24.

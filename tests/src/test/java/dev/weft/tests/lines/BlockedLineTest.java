@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.local.ClusterSpec;
 import dev.weft.tests.harness.Command;
-import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.Programs;
 import dev.weft.tests.harness.TestCluster;
 import java.nio.file.Path;
@@ -59,7 +58,6 @@ class BlockedLineTest {
             """;
 
     @Test
-    @KnownBug(value = "line-behind-a-blocked-line", failsWith = "they hang", racy = true)
     void aHolderThatHasPrintedElsewhereGoesOn(@TempDir Path dir) throws Exception {
         Path classes = Programs.compile(dir, "App", APP);
         try (TestCluster cluster = TestCluster.start("blocked-line", ClusterSpec.of(2, List.of(classes)));

@@ -2,6 +2,7 @@ package dev.weft.thread.causality;
 
 import dev.weft.loop.log.LoopLog;
 import dev.weft.thread.api.Line;
+import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.records.RecordSet;
 import dev.weft.thread.records.RecordSets;
@@ -30,6 +31,8 @@ public final class Outbox {
     /** The lines' threads go on only when a whole run is out. */
     private static final int LONGEST_RUN = 256;
 
+    private static final int LOOKS_OF_A_DEADLOCK = 10;
+
     private static final Executor THREADS = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("weft-lines").daemon().factory());
 
@@ -43,6 +46,9 @@ public final class Outbox {
 
         /** Whether it is a quick line that has been run ahead of its turn. */
         boolean hasRun;
+
+        /** Whether its thread need no longer wait for it. */
+        boolean isLetGo;
 
         Entry(ThreadSegment segment, RecordSet seen, Line line) {
             this.segment = segment;
@@ -59,6 +65,13 @@ public final class Outbox {
 
     /** Whether a run of lines is with its thread. No later line may pass those. */
     private boolean isRunning;
+
+    private List<Entry> current = List.of();
+
+    // What watch() has seen.
+    private boolean isWatching;
+    private long doneAtLook;
+    private int blockedLooks;
 
     /** The thread that has the run. */
     private volatile @Nullable Thread runner;
@@ -188,6 +201,11 @@ public final class Outbox {
 
     private void begin(List<Entry> run) {
         isRunning = true;
+        current = run;
+        if (!isWatching) {
+            isWatching = true;
+            local.loop.schedule(Limits.TICK_NANOS, this::watch);
+        }
         threads.execute(() -> {
             runner = Thread.currentThread();
             try {
@@ -210,11 +228,38 @@ public final class Outbox {
     private void end(List<Entry> run) {
         run.forEach(this::finish);
         isRunning = false;
+        current = List.of();
         flush();
     }
 
     private void finish(Entry entry) {
         done++;
-        entry.segment.lineIsOut();
+        letGo(entry);
+    }
+
+    private static void letGo(Entry entry) {
+        if (!entry.isLetGo) {
+            entry.isLetGo = true;
+            entry.segment.lineIsOut();
+        }
+    }
+
+    /**
+     * A line's code may queue for a monitor whose holder waits for a thread that waits for its lines. So once it has queued for a
+     * second, no thread waits for the lines that are here. They still come, once and in order.
+     */
+    private void watch() {
+        Thread running = runner;
+        boolean isBlocked = running != null && running.getState() == Thread.State.BLOCKED && done == doneAtLook;
+        blockedLooks = isBlocked ? blockedLooks + 1 : 0;
+        doneAtLook = done;
+        if (blockedLooks >= LOOKS_OF_A_DEADLOCK) {
+            current.forEach(Outbox::letGo);
+            waiting.forEach(Outbox::letGo);
+        }
+        isWatching = isRunning;
+        if (isWatching) {
+            local.loop.schedule(Limits.TICK_NANOS, this::watch);
+        }
     }
 }

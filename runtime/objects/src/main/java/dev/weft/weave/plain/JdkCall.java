@@ -434,7 +434,9 @@ final class JdkCall {
     /** A stream may draw from a generator or feed statistics, and a comparison of maps looks keys up in one of them. */
     private boolean isChangedInPassing(Node node) {
         boolean mayCompare = !effect.has(Trait.PRINTS)
-                && (target.type().parameterCount() > 0 || JdkMethods.isStream(target.owner()));
+                && (target.type().parameterCount() > 0
+                        || JdkMethods.isStream(target.owner())
+                        || sources.stream().anyMatch(source -> JdkMethods.isStream(source.type())));
         return node.place().traits.contains(Trait.DRAWS)
                 || (functions.contains(node) && node.kind() != Kind.LAMBDA && JdkMethods.mayBeStatistics(node.type()))
                 || (mayCompare

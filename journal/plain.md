@@ -58,6 +58,18 @@ Two more batches, of 63 and 55 classes, found three kinds more: `java.time`'s ex
 
 The generated classes had found none of these, since their steps came from the same head as the list.
 
+## An audit of the list
+
+A second reader went through every line, and tried about 100 small classes. Five uses were wrongly called plain, and are now refused: `Random.from` wraps its generator, `StringJoiner.merge` compacts its argument,
+`BitSet.clone` trims the original, `MessageFormat.parse` makes dates inside its result, and the iterator of a `distinct` stream compares maps that are kept in order of use. The last batch, of 15, was clean.
+
+These are not mended:
+
+- `Iterator.next` and `ByteArrayOutputStream.write` are listed as changing nothing, and `Matcher.replaceAll` gives its function the matcher unseen. A class that uses them on its state without the monitor is called plain.
+  That is sound only while the codec refuses iterators, streams and matchers.
+- A block gives each method's name to all its types, which is how `Date.from` let `Random.from` in. A new JDK may add a method of a listed name, so read the list again with each.
+- By reading, not tried: `Hashtable.hashCode`, reached through `Map`, negates its load factor while it runs.
+
 ## What it leaves
 
 - A function that a caller passes is never plain, even a harmless predicate. The class that runs it cannot know that it borrows nothing.

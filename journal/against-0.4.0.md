@@ -96,3 +96,32 @@ The same commands on cores 12-23, with `hot` and the rates below. `baseline` did
 | | 4,200 | 4.9 / 599 | 4.7 / 141 | 4.9 / 834 | 2.05 |
 
 Weft missed 9,000 in every run, though it then held more in two. The cause of that stall is not known.
+
+## `peak` as the manual of 0.6.0 gave it
+
+```sh
+taskset -c 0-7 bin/weft bench peak --rate 7700 --kill-node     # beside two more on other cores
+```
+
+A kill fails about 19,000 plans, which are started again. Every counter was right. No run had a violation.
+
+**The host decides much.** This one was of AMD's family 25, and each round's three clusters filled 28 to 32 of its guest's cores. Those together waited 52 s for the host's in round 1, and under 2 s in the others.
+
+| Cores | Version | Round | p50 / p99, ms | Slowest cancel, ms | Slowest failure error, s | Back to full rate, s | CPU | Largest node, GB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 12 | Weft | 1 | 17 / 471 | 112 | 2.4 | 28 | 1.05 | 1.15 |
+| | | 3 | 13 / 55 | 61 | 2.0 | 7.7 | 1.07 | 1.11 |
+| | | 4 | 38 / 1,264 | 77 | 2.3 | never | 1.03 | 1.13 |
+| 10 | Weft | 1 | 22 / 714 | 116 | 4.3 | 26 | 0.96 | 1.15 |
+| | | 2 | **15 / 33** | 104 | 2.1 | 8.4 | 0.99 | 1.12 |
+| | | 4 | 16 / 57 | 89 | 2.5 | 8.8 | 0.98 | 1.16 |
+| 8 | Weft | 1 | 39 / 114 | 118 | 1.3 | 9.7 | 0.85 | 1.16 |
+| | | 2 | 30 / 67 | 64 | 1.5 | 6.3 | 0.90 | 1.14 |
+| | | 3 | 31 / 71 | 157 | 1.3 | 8.8 | 0.89 | 1.13 |
+
+On 8 cores the p99 is too high even before the kill. On 10 and 12 it is mostly the time after the kill that misses.
+The last run on 12 was slow throughout, for no known reason. It alone had the guest's last core, which [takes the disk's interrupts](surviving-a-kill.md#what-did-not-shorten-the-tail).
+
+With only two clusters at a time, slightly earlier code held on 10 cores in two runs of three, and on 8 in one. All its processes had 11.1 to 11.6 GB resident.
+On 6 cores almost the same code had a p99 of 105 to 231 ms and a CPU of 0.69 to 0.70, which is 3.8 times the roofline.
+Fewer cores make larger batches, so a plan costs less and waits longer.

@@ -120,3 +120,10 @@ In this order, each step for all calls:
 
 The switch that gives every call a thread is then simply the bound of step 3 set to nothing. The simulation's stand-ins must take both ways, as they now do for loading ahead and drafts. They do not yet have plain readers.
 Steps 1 to 4 should bring a visit to about 15,000, of which the store and the sets are 9,000. So those must halve again too.
+
+## One cluster alone on 8 cores
+
+The two series that ran side by side disagreed on whether 8 cores hold. So cdf0d3b2 ran alone on its guest, in turn with f70612c7; `docs/performance.md` has the rows.
+It held in two runs of three, with a p99 of 27 and 29 ms, and f70612c7 in one. The host starved the first round of both. So the disagreement was probably contention.
+
+CPU a plan fell by only 2 to 6%, though a visit has far fewer instructions. Most of the gain in latency is probably from frames that travel. The logs take 40 to 50% more disk.

@@ -417,3 +417,61 @@ That cluster was overloaded: it fell to half the offered rate, with a p99 of 35 
 - **Placement by slack.** A machine that stays short of CPU should give its primaries away, and take none back on rejoining. The same few machines were starved for minutes. That should mend the p99, but not the interrupts of the first seconds.
 - Count messages by type on a machine that is stopped for 300 ms at a time, to explain the flood.
 - Run the seventh round's build and this one in turn, on the same machines.
+
+## The figures of the eighth round
+
+These stood in `docs/scale.md` until [later runs](full-size.md) replaced them.
+
+On 100 machines of 2 cores, 400 nodes carry Kestrel's 7,700 plans a second and 29,000 live threads through the loss and return of machines, and every counter is right.
+They do **not** hold that rate. Their p50 is within twice that of [the floor](../docs/benchmarking.md#the-floor), but their p99 is not, and one interrupt in 150 is late.
+Nearly all of those meet a machine that its host has starved of CPU. Nothing larger has run outside the simulation.
+
+### Method
+
+There were two runs, on different machines, with 2,000,000 objects, default settings and TLS. Their builds, a4c44a5f and 25393262, came shortly before 0.5.0.
+The commands are those in [deployment](../docs/deployment.md) and
+[benchmarking](../docs/benchmarking.md#on-an-existing-cluster). The *floor* is a bare program that sends only the load's messages; its figures are the median of three runs of 12 s on the
+same machines, without faults.
+
+- The machines were virtual, with 2 cores and 8 GB, and ran four nodes each. The controllers had three more. Five of 4 cores shared the load.
+- Their speeds can differ by a factor of two. Their hosts held back 8% and 5% of their time on average, and 32% and 54% on the worst.
+- The network was a tunnel in user space, with a round trip of 2 ms or more. It ran on the machines' own cores, so "CPU" includes it.
+- CPU and packets are from `/proc`, summed over the nodes' machines. The builds also traced every interrupt.
+- The cluster started cold, made its objects, and warmed up for 105 s in the first run and 227 s in the second. Then came 480 s with a fault every 70 s: a machine's power cut, a machine's pause, a machine cut off,
+  a machine's power cut together with the loss of the leading controller, a node's pause, and a node's kill. Each came back within about 30 s.
+- In the second run another machine was lost for good, unplanned. That run's CPU, packets and floor are of the other 99.
+
+### Results
+
+| | first run | its floor | second run | its floor | ratios | goal |
+| --- | --- | --- | --- | --- | --- | --- |
+| plans done a second | 7,702 | 7,697 | 7,695 | 7,688 | | |
+| p50, ms | 75 | 45 | 53 | 32 | 1.7, 1.7 | 2: met |
+| p99, ms | 846 | 226 | 980 | 161 | 3.7, 6.1 | 2: **missed** |
+| p99.9, ms | 2,472 | 383 | 3,713 | 248 | 6.5, 15 | 2: **missed** |
+| CPU a plan, ms | 14.9 | 12.2 | 14.7 | 12.4 | 1.2, 1.2 | 1.5: met |
+| packets a plan | 45 | 46 | 46 | 46 | 1.0, 1.0 | |
+
+| through the faults | first run | second run |
+| --- | --- | --- |
+| wrong counters | 0 | 0 |
+| cancels; their p50 and p99 | 371,143; 7.7 and 142 ms | 370,086; 5.8 and 136 ms |
+| **interrupts over 200 ms;** the slowest | 2,368; 2.4 s | 2,447; 3.2 s |
+| those in the warm-up | 317 | 627 |
+| **failure errors over 5 s;** the slowest error | 5; 7.2 s | 0; 3.7 s |
+| **evictions of running nodes** | 0 | 8: a starved machine's four, twice |
+| plans that failed and were started again | 14,985 | 25,469 |
+| **of those, with no planned fault** | 9 | 10,360, nearly all by those evictions and the lost machine |
+| fewest plans done in any 5 s, of the offered rate | 92% | 95% |
+
+### Where the time goes
+
+The mean machine needs 1.15 of its 2 cores, of which its nodes take 0.45. Most of the rest is the tunnel's. When a host holds back half of the time, packets queue on that machine
+for hundreds of milliseconds, and its nodes wait for a core. Weft leaves its shards there. A plan visits about seven machines, so one such machine in 100 sets the p99.
+
+| a late interrupt's head, after the warm-up | first run | second run |
+| --- | --- | --- |
+| was on a machine whose host held back a quarter of the time or more, just then | 81% | 73% |
+| was elsewhere, but the interrupt went through such a machine | 17% | 23% |
+| was on another full machine | 2% | 2% |
+| none of those | under 1% | 3% |

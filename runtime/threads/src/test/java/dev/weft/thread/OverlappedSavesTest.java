@@ -133,6 +133,8 @@ class OverlappedSavesTest {
             prepareUnsavedWrite(node);
             hearCall(node, 0, LoneNode.foreignRecord(17_000));
             node.awaitTicks(3);
+            node.underLock(wiring -> wiring.segments.get(VISITOR).wake()); // any park may end for no reason
+            node.awaitTicks(3);
             assertThat(node.written()).isZero();
             node.holdSaves(false);
             assertThat(nextReturnsRecords(node)).doesNotContain(LoneNode.FOREIGN);

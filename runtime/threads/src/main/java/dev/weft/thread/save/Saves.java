@@ -448,6 +448,7 @@ public final class Saves {
         private final byte @Nullable [] stored;
 
         private long deadline;
+        private boolean followsTooMuch;
 
         Write(ThreadSegment segment, ResidentObject resident, byte @Nullable [] state, @Nullable Intent intent) {
             this.segment = segment;
@@ -469,7 +470,12 @@ public final class Saves {
                 return true;
             }
             if (writer.takesWrites(resident.shard)) {
-                return append() || (causality.allSaved(segment) && append());
+                // A thread that wakes early goes on waiting for the save that it has asked for.
+                if (!(followsTooMuch && segment.saveWait() != null) && append()) {
+                    return true;
+                }
+                followsTooMuch = true;
+                return causality.allSaved(segment) && append();
             }
             long now = local.loop.nanoTime();
             if (deadline == 0) {

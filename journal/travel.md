@@ -88,3 +88,8 @@ The others passed, and no longer tested what they were for. `Staying.here()` kee
 `weft check` has had no clean run with frames that travel. With seed 75, and four nodes on three cores, nothing was lost or wrong, but the run failed.
 Some 1,800 errors came late, the slowest after 5.24 s, and so did 8 time limits. One waiter failed that no fault had touched.
 The slowest errors and the waiter's came from a client that was evicted after a majority of the controllers had restarted. The same seed was not run without travel, so travel is not cleared.
+
+## `weft check` on idle cores
+
+At 8434dd4c, `weft check --seed 75 --nodes 4` ran once on 24 idle cores, with the default faults and length. Nothing was lost, wrong, hung or unexplained, and no error was late.
+It still failed: two interrupts took 202 and 275 ms, both to a node that was being paused over and over. No run without travel stands beside it.

@@ -88,3 +88,8 @@ about 21 µs to reach the cells of a plan's 21 changes, and up to 16 in copies. 
 - **That a third of the instructions would mean a third of the time.** What went was mostly code that ran on data already in the cache.
 - **That the disappointing total came from code that was not yet optimised.** After 45 s, 2% of the carriers' samples were in such code.
 - **Two mutants of the opening's rules survived,** since the version now refuses the patches that their tests replayed. A test with whole values catches both.
+
+## An upgrade after a crash
+
+Four nodes of 0.6.0 were killed in mid-load, with their controllers, and opened by 056bc07d. All 25,942 acknowledged writes were there, and each state was as its count implies. After more load and a second such kill, so were all 137,717.
+The states grew and shrank across 1,400 and 4,000 bytes, and three reached megabytes. That is one run, and a kill keeps the page cache, so it is no power cut.

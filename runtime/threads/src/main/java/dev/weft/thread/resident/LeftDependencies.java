@@ -36,6 +36,12 @@ final class LeftDependencies {
         byKey.put(ref, new Left(ref, shard, term, remove(ref).union(deps)));
     }
 
+    /** All the dependencies of an object that is not in the heap. */
+    RecordSet of(Ref ref, int shard) {
+        Left left = byKey.isEmpty() ? null : byKey.get(ref);
+        return left == null ? sets.ofKey(shard, ref) : left.deps.union(sets.ofKey(shard, ref));
+    }
+
     /** All the dependencies of an object that is coming into the heap. */
     RecordSet take(Ref ref, int shard) {
         return remove(ref).union(sets.ofKey(shard, ref));

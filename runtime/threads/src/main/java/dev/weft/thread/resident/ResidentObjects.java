@@ -121,8 +121,7 @@ public final class ResidentObjects {
     }
 
     public ResidentObject open(Ref ref, int shard) {
-        In stored = local.shards().view(shard, ref);
-        byte[] state = stored == null ? null : StoredValue.state(stored);
+        byte[] state = stored(ref, shard, Integer.MAX_VALUE);
         ResidentObject resident = new ResidentObject(ref, shard, local.shards().term(shard), state);
         resident.setDeps(left.take(ref, shard));
         if (shard >= counts.length) {
@@ -135,6 +134,26 @@ public final class ResidentObjects {
             resolve.accept(resident);
         }
         return resident;
+    }
+
+    /** A copy of what the object's key holds. Null if that is nothing, or over so many bytes. */
+    public byte @Nullable [] stored(Ref ref, int shard, int mostBytes) {
+        In stored = local.shards().view(shard, ref);
+        return stored == null || stored.remaining() > mostBytes ? null : StoredValue.state(stored);
+    }
+
+    /** The records that the object's state or monitor may reflect, whether or not it is in the heap. */
+    public RecordSet depsOf(Ref ref, int shard, @Nullable ResidentObject resident) {
+        return resident != null ? resident.deps() : left.of(ref, shard);
+    }
+
+    /** They must stand for all that it had. */
+    public void setDeps(Ref ref, int shard, @Nullable ResidentObject resident, RecordSet deps) {
+        if (resident != null) {
+            resident.setDeps(deps);
+        } else {
+            left.keep(ref, shard, local.shards().term(shard), deps);
+        }
     }
 
     /** This node has written a record of the object. */
@@ -217,6 +236,20 @@ public final class ResidentObjects {
         return resident.retention() == Retention.NOT_AT_ALL && !resident.isExposed() && !resident.isCostlyToLoad();
     }
 
+    /** Whether nobody uses the object, and nothing would be lost if it were dropped and opened again. */
+    public static boolean isAtRest(ResidentObject resident) {
+        return resident.users() == 0
+                && isAsGoodAsItsSave(resident)
+                && resident.storedState() != null
+                && resident.hasOnlyItsHold()
+                && !resident.loan().isBorrowed();
+    }
+
+    /** For an idle object that is as good as its save, and has a state of that size. */
+    public boolean isWorthKeeping(Ref ref, int bytes) {
+        return bytes >= COSTLY_BYTES || recent.isHot(ref, local.loop.heldNanos());
+    }
+
     /** Whether the object's hold is its only use and an ordinary one, so that the body could leave the heap once that is undone. */
     public boolean mayBeLoadedInPlaceOfUndoing(ResidentObject resident) {
         return resident.users() == 1
@@ -229,9 +262,7 @@ public final class ResidentObjects {
     }
 
     private void keepOrDrop(ResidentObject resident, int bytes) {
-        if (isAsGoodAsItsSave(resident)
-                && bytes < COSTLY_BYTES
-                && !recent.isHot(resident.ref, local.loop.heldNanos())) {
+        if (isAsGoodAsItsSave(resident) && !isWorthKeeping(resident.ref, bytes)) {
             drop(resident);
             return;
         }

@@ -25,6 +25,7 @@ public final class ShardWriter {
     private final RecordSets sets;
     private final Consumer<Ref> onWrite;
 
+    private final Edits edits = new Edits();
     private int stateFormat;
     private ObjIntConsumer<Ref> beforeOlderState = (_, _) -> {};
 
@@ -68,8 +69,11 @@ public final class ShardWriter {
         return wrote(ref, record, value, all);
     }
 
-    /** As {@link #write}, for a value that changes in place. The edits are copied. */
-    public @Nullable RecordSet edit(int shard, Ref ref, Edits edits, RecordSet followed) {
+    /** As {@link #write}, from one state to the next. The key must hold the first, unless that is null. */
+    public @Nullable RecordSet change(int shard, Ref ref, byte @Nullable [] before, byte[] state, RecordSet followed) {
+        if (before == null || !edits.between(before, state)) {
+            return write(shard, ref, StoredValue.of(state), followed);
+        }
         if (!sets.follow(shard, followed, RecordSets.LARGE_BOUND)) {
             return null;
         }

@@ -2,7 +2,6 @@ package dev.weft.thread.save;
 
 import dev.weft.RefusedError;
 import dev.weft.model.StateDiff;
-import dev.weft.store.delta.Edits;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
@@ -59,9 +58,6 @@ public final class Saves {
     final Restorer restorer;
     private final Kind release = new Release();
     private boolean congested;
-
-    /** Used under the loop lock. */
-    private final Edits edits = new Edits();
 
     public Saves(
             LocalMember local,
@@ -491,10 +487,9 @@ public final class Saves {
 
         /** False if the log lacks too many of the records that this one follows. */
         private boolean append() {
-            byte[] before = resident.storedState();
-            RecordSet record = before != null && value != null && edits.between(before, value)
-                    ? writer.edit(resident.shard, resident.ref, edits, resident.deps())
-                    : writer.write(resident.shard, resident.ref, storedForm(), resident.deps());
+            RecordSet record = stored == null && value != null
+                    ? writer.change(resident.shard, resident.ref, resident.storedState(), value, resident.deps())
+                    : writer.write(resident.shard, resident.ref, stored, resident.deps());
             if (record == null) {
                 return false;
             }
@@ -503,10 +498,6 @@ public final class Saves {
             resident.setRunningDeps(RecordSet.NONE); // the record has followed them
             segment.wrote(resident.shard, record);
             return true;
-        }
-
-        private byte @Nullable [] storedForm() {
-            return stored != null || value == null ? stored : StoredValue.of(value);
         }
 
         private void written() {

@@ -56,6 +56,14 @@ public abstract sealed class ResidentBody extends ResidentHold permits ResidentR
         body = made;
     }
 
+    /** For an idle object. It is as before its load from now on, and the caller has the only way to the body. */
+    public final @Nullable Object takeBody() {
+        Object taken = body;
+        body = null;
+        isPlain = false;
+        return taken;
+    }
+
     /** The object has been deleted, or could not be made. Its body and the changes in that no longer count. */
     public final void dropBody() {
         body = null;

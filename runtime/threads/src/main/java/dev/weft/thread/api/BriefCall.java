@@ -1,0 +1,53 @@
+package dev.weft.thread.api;
+
+import dev.weft.inspect.MethodName;
+import dev.weft.thread.state.Attempt;
+
+/**
+ * One operation of one plain class, whose calls may be {@linkplain Attempt attempted} without a thread. It also learns whether that pays.
+ * A lost attempt adds to its <em>debt</em>, and both a kept one and a call that is not attempted pay some back.
+ */
+public abstract class BriefCall {
+    /** The debt of a lost attempt on a small object. An operation that always needs a thread is attempted once in so many calls. */
+    private static final int LOST = 64;
+
+    /** What a kept attempt saves, by the same measure. */
+    private static final int KEPT = 4 * LOST;
+
+    private static final int MOST_DEBT = 16 * LOST;
+
+    /** To load this much of a state costs about as much as the rest of an attempt. */
+    private static final int STATE_BYTES_PER_LOSS = 256;
+
+    /** An attempt that has used a whole time slice counts as so many. */
+    private static final int LOSSES_PER_SLICE = 256;
+
+    public final MethodName method;
+
+    /** Guarded by the loop lock. */
+    private int debt;
+
+    protected BriefCall(MethodName method) {
+        this.method = method;
+    }
+
+    /** Runs the request on the attempt's body, which it loads if there is none. The attempt is lost if this throws, or gives it no ending. */
+    public abstract void run(Attempt attempt) throws Throwable;
+
+    /** Comes once for each call. */
+    public final boolean isWorthAnAttempt() {
+        if (debt <= MOST_DEBT) {
+            return true;
+        }
+        debt--;
+        return false;
+    }
+
+    /** The attempt counts. Under the lock. */
+    public void kept(Attempt attempt) {
+        debt = Math.max(0, debt - KEPT);
+    }
+
+    public final void lost(int stateBytes, boolean tookLong) { debt += LOST * (tookLong ? LOSSES_PER_SLICE : 1 + stateBytes / STATE_BYTES_PER_LOSS);
+    }
+}

@@ -1,0 +1,203 @@
+package dev.weft.thread.call;
+
+import dev.weft.loop.Loop;
+import dev.weft.model.Draft;
+import dev.weft.model.Ref;
+import dev.weft.thread.api.Application;
+import dev.weft.thread.api.BriefCall;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.change.Intent;
+import dev.weft.thread.fencing.Fencing;
+import dev.weft.thread.migration.Migration;
+import dev.weft.thread.records.RecordSet;
+import dev.weft.thread.records.RecordSets;
+import dev.weft.thread.resident.Growth;
+import dev.weft.thread.resident.Loans;
+import dev.weft.thread.resident.ResidentObjects;
+import dev.weft.thread.resident.ShardWriter;
+import dev.weft.thread.state.ResidentObject;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The object's side of each {@link BriefVisit}: reads the state that it begins with, and writes the one that it ends with. See {@code
+ * docs/internals/brief-visits.md}.
+ *
+ * <p>Invariant: a visit is kept only if, in one hold of the lock, nobody is in its object and that has the state which the visit began
+ * with. The whole call then counts as having run in that hold.
+ */
+public final class BriefVisits {
+    /** A lost attempt may have to be followed by a load. */
+    private static final int MOST_STATE_BYTES = 4_096;
+
+    private final LocalMember local;
+    private final Application app;
+    private final ResidentObjects residents;
+    private final Loans loans;
+    private final Fencing fencing;
+    private final Migration migration;
+    private final RecordSets sets;
+    private final ShardWriter writer;
+
+    public BriefVisits(
+            LocalMember local,
+            Application app,
+            ResidentObjects residents,
+            Loans loans,
+            Fencing fencing,
+            Migration migration,
+            RecordSets sets,
+            ShardWriter writer) {
+        this.local = local;
+        this.app = app;
+        this.residents = residents;
+        this.loans = loans;
+        this.fencing = fencing;
+        this.migration = migration;
+        this.sets = sets;
+        this.writer = writer;
+    }
+
+    /** Under the lock, once for each call. Null if it needs a thread, as far as that shows without a look at the object's state. */
+    public @Nullable BriefCall maybeCall(Ref ref, int shard, byte[] request) {
+        BriefCall call = app.invoking().maybeBrief(ref, request);
+        return call != null && isFree(residents.get(shard, ref)) && call.isWorthAnAttempt() ? call : null;
+    }
+
+    private static boolean isFree(@Nullable ResidentObject resident) {
+        return resident == null || ResidentObjects.isAtRest(resident);
+    }
+
+    /**
+     * Under the lock. Null if the call needs a thread. The caller answers for the thread: it is alive, has no signal, transaction or
+     * context, and does not hold the object's monitor on another member.
+     *
+     * @param deps the thread's records
+     */
+    public @Nullable BriefVisit maybeOpen(BriefCall call, Ref ref, int shard, byte[] request, RecordSet deps) {
+        ResidentObject resident = residents.get(shard, ref);
+        if (!isOpen(ref, shard) || !isFree(resident)) {
+            return null;
+        }
+        byte[] state = resident != null ? resident.state() : residents.stored(ref, shard, MOST_STATE_BYTES);
+        if (state == null || state.length > MOST_STATE_BYTES || Intent.isOne(state)) {
+ call.lost(0, false);
+            return null;
+        }
+        Object body = resident == null ? null : resident.takeBody();
+        RecordSet seen = residents.depsOf(ref, shard, resident);
+        return new BriefVisit(
+                this,
+                call,
+                ref,
+                shard,
+                request,
+                deps,
+                state,
+                body,
+                local.shards().written(shard),
+                seen);
+    }
+
+    /** Whether the object is this node's to serve, and no fault keeps threads out of it. */
+    private boolean isOpen(Ref ref, int shard) {
+        return local.serves(shard)
+                && loans.borrower(ref) == 0
+                && !local.view().hasUnclaimedLoans(shard)
+                && !local.view().restoration().isUnderWay()
+                && !fencing.isStuckIn(ref)
+                && !fencing.isLockedByStuck(ref)
+                && !migration.mayRefuseToOpen();
+    }
+
+    /** False, with nothing changed, if the visit does not count. */
+    boolean keep(BriefVisit visit) {
+        // Large arguments and results wait for room, which takes a thread.
+boolean isKept = visit.hasEnded() && LargeTransfers.countedBytes(visit.reply()) == 0 && commit(visit);
+        if (isKept) {
+            visit.call.kept(visit);
+        } else {
+            visit.call.lost(visit.state.length, visit.tookLong());
+        }
+        return isKept;
+    }
+
+    private boolean commit(BriefVisit visit) {
+        Ref ref = visit.ref;
+        int shard = visit.shard;
+        if (!isOpen(ref, shard)) {
+            return false;
+        }
+        ResidentObject resident = residents.get(shard, ref);
+        if (!isUnchanged(visit, resident)) {
+            return false;
+        }
+        RecordSet both = visit.deps.union(residents.depsOf(ref, shard, resident));
+        Draft draft = visit.draft();
+        byte[] state = draft == null ? visit.state : draft.state();
+        if (draft != null && !Arrays.equals(state, visit.state)) {
+            RecordSet record = writer.takesWrites(shard) && Growth.hasRoom(local, ref, shard, visit.state, state)
+                    ? writer.change(shard, ref, visit.state, state, both)
+                    : null;
+            if (record == null) {
+                return false;
+            }
+            both = record;
+            visit.hasWritten = true;
+        }
+        visit.deps = both;
+        // A call that has never had the monitor has only read, so the next one need not follow its thread.
+        if (visit.hasHeldMonitor() || visit.hasWritten) {
+            residents.setDeps(ref, shard, resident, both);
+        }
+        if (resident != null || residents.isWorthKeeping(ref, state.length)) {
+            leaveBody(visit, resident != null ? resident : residents.open(ref, shard), state);
+        }
+        return true;
+    }
+
+    private boolean isUnchanged(BriefVisit visit, @Nullable ResidentObject resident) {
+        if (resident != null) {
+            return ResidentObjects.isAtRest(resident) && Arrays.equals(resident.state(), visit.state);
+        }
+        return local.shards().written(visit.shard) == visit.readAt
+                || Arrays.equals(residents.stored(visit.ref, visit.shard, MOST_STATE_BYTES), visit.state);
+    }
+
+    /** The next call on a hot or large object is spared the load. */
+    private void leaveBody(BriefVisit visit, ResidentObject resident, byte[] state) {
+        Object body = visit.frame.body();
+        Draft draft = visit.draft();
+        if (draft != null) {
+            draft.adopt();
+        }
+        residents.use(resident);
+        resident.setState(state);
+        var _ = resident.takeBody();
+        resident.setBody(body);
+        if (app.lifecycle().keepPlain(body, resident)) {
+            resident.beginPlain();
+        }
+        residents.leave(resident);
+    }
+
+    /** On the visit's own thread, without the lock. */
+    void awaitSaves(BriefVisit visit) {
+        CompletableFuture<Boolean> over = new CompletableFuture<>();
+        try (var _ = local.loop.lock()) {
+            RecordSet all = visit.deps.union(visit.seen);
+            if (sets.isSaved(all) || local.expelled() != null) {
+                return;
+            }
+            sets.save(all, () -> over.complete(true));
+        }
+        var _ = over.completeOnTimeout(false, RecordSets.PATIENCE_NANOS, TimeUnit.NANOSECONDS)
+                .join();
+    }
+
+    Loop loop() {
+        return local.loop;
+    }
+}

@@ -1,5 +1,6 @@
 package dev.weft.thread;
 
+import dev.weft.thread.state.ThreadSegments;
 import dev.weft.membership.View;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.deadline.Heartbeats;
@@ -15,6 +16,7 @@ import dev.weft.thread.resident.Loans;
 /** Passes each change of the view, or of this member's lease, to the parts that it concerns, in order. */
 record MemberEvents(
         LocalMember local,
+        ThreadSegments segments,
         MemberRecords sets,
         Loans loans,
         Interrupts interrupts,
@@ -28,6 +30,7 @@ record MemberEvents(
 
     void viewChanged(View before, View now) {
         sets.viewChanged();
+        segments.unlisted.listAll(); // they were let in by the last view
         ticks.keepTicking();
         interrupts.viewChanged(now);
         heartbeats.viewChanged();

@@ -245,8 +245,8 @@ final class LoneNode implements AutoCloseable {
     private Message asReceived(Message message) {
         In in = onWire(message);
         return switch (in.u8()) {
-            case Call.TAG -> Call.read(in, new Baggage(), wiring.operations::withTag);
-            case Return.TAG -> Return.read(in, new Baggage());
+            case Call.TAG -> Call.read(in, wiring.operations::withTag);
+            case Return.TAG -> Return.read(in);
             default -> message;
         };
     }

@@ -1,5 +1,6 @@
 package dev.weft.thread.call;
 
+import org.jspecify.annotations.Nullable;
 import dev.weft.RefusedError;
 import dev.weft.inspect.MethodName;
 import dev.weft.thread.api.Application;
@@ -59,11 +60,19 @@ public final class Journeys {
         return !call.holds
                 && call.unfinished == null
                 && call.savedAnswer == null
-                && (call.journey == null || call.journey.tails().length < MOST_TAIL_BYTES)
-                && call.depth < Limits.CALL_DEPTH
+                && hasRoomForTail(call.journey, call.depth)
                 && call.segment.remoteHolds() == null
                 && call.unwinds()
                 && mayTravel(call.segment);
+    }
+
+    /** The same for an unlisted head, which has none of what else keeps a frame. */
+    static boolean letFrameLeave(Head head) {
+        return hasRoomForTail(head.journey, head.depth) && head.baggage.passed().size() < MOST_PASSED;
+    }
+
+    private static boolean hasRoomForTail(@Nullable Journey journey, int depth) {
+        return (journey == null || journey.tails().length < MOST_TAIL_BYTES) && depth < Limits.CALL_DEPTH;
     }
 
     /** The protocols of private locks, transactions, loads and parallel streams know only calls that stay with their callees. */
@@ -77,12 +86,18 @@ public final class Journeys {
     }
 
     /** A call has travelled here with that hop. Under the lock. */
-    Journey arrived(ThreadSegment segment, Travel travel, long hop) {
+    Journey brought(Travel travel, long hop) {
         long now = local.loop.heldNanos();
         long onTheWay = Math.max(0, local.membership.nanosSince(travel.sentAt(), now));
-        Journey journey = settling.arrived(segment, travel, hop, now - onTheWay - travel.elapsedNanos());
-        segment.setJourney(journey);
-        return journey;
+        return new Journey(
+                travel.base(), travel.baseDepth(), hop, null, now - onTheWay - travel.elapsedNanos(), travel.tails());
+    }
+
+    /** The head, which has that journey, is being listed. Gives the segment's own. */
+    Journey listed(ThreadSegment segment, Head head, Journey journey) {
+        Journey own = head.hasTravelled ? settling.arrived(segment, journey) : new Journey(journey, segment.journey());
+        segment.setJourney(own);
+        return own;
     }
 
     /** The call's frame has ended at that time, and the rest of it is in these bytes. Gives the journey that it is now a tail of. */
@@ -93,37 +108,51 @@ public final class Journeys {
             call.segment.setJourney(journey);
         }
         Frame frame = Objects.requireNonNull(call.frame);
-        Tail tail = new Tail(
+        long leftNanos = Math.max(0, now - journey.beganNanos);
+        journey.add(new Tail(
                 call.ref,
                 rest,
-                Math.max(0, now - journey.beganNanos),
+                leftNanos,
                 now - call.foundNanos,
                 frame.onwardNanos(),
                 frame.lockNanos(),
-                frame.waitNanos());
-        Out out = new Out(journey.tails().length + call.ref.bytes().length + rest.length + 64);
-        tail.writeBefore(journey.tails(), out);
-        journey.setTails(out.toBytes());
+                frame.waitNanos()));
+        return journey;
+    }
+
+    /** The same for an unlisted head, whose frame has run for that long and has waited for nothing. */
+    static Journey addTail(Head head, byte[] rest, long ranNanos, long now) {
+        Journey journey = head.journey;
+        if (journey == null) {
+            journey = new Journey(head.caller, head.depth, head.hop, null, now, Bytes.NONE);
+        }
+        journey.add(new Tail(head.ref, rest, Math.max(0, now - journey.beganNanos), ranNanos, 0, 0, 0));
         return journey;
     }
 
     /** Whether the call, whose owner is another member, may go on to that. Under the lock. */
     boolean mayGoOn(Incoming call) {
-        return call.attached == null
-                && mayTravel(call.segment)
-                && app.invoking().tails().canFinishOn(call.owner);
+        return call.attached == null && mayTravel(call.segment) && canFinishOn(call.owner);
+    }
+
+    boolean canFinishOn(long member) {
+        return app.invoking().tails().canFinishOn(member);
     }
 
     /** Sends the head on with the call, straight after {@link HeadMoves#mayLeave} has said so. */
     void goOn(Incoming call, Journey journey) {
+        heads.forward(call, journey.hop, travelOf(journey));
+    }
+
+    /** What the call takes along if it leaves now. */
+    Travel travelOf(Journey journey) {
         long now = local.loop.heldNanos();
-        Travel travel = new Travel(
+        return new Travel(
                 journey.base,
                 journey.baseDepth,
                 journey.tails(),
                 Math.max(0, now - journey.beganNanos),
                 local.membership.toLatestClusterTime(now));
-        heads.forward(call, journey.hop, travel);
     }
 
     /** The head has taken the call away, to its next member or to its base. Under the lock. */

@@ -248,7 +248,7 @@ public final class LargeTransfers {
             if (segment.death() != null) {
                 local.send(to, Lane.THREADS, new Piece(segment.id, true, Reply.EMPTY));
             }
-            return segment.death() != null || !segment.hasHead() || segments.get(segment.id) != segment;
+            return segment.death() != null || !segment.hasHead() || !segments.has(segment);
         });
         if (loop.nanoTime() - stream.movedNanos > STALLED_NANOS) {
             stream.waiting.forEach(sending -> sending.segment.stallAt(loop.nanoTime()));

@@ -59,6 +59,16 @@ public final class Owners {
         return route.owner != 0;
     }
 
+    /**
+     * Where a call that travels is to go next, or 0 if that is not known. It may be wrong, as for an object that is on loan, since a
+     * member that does not own the object sends such a call on.
+     */
+    long guess(Ref ref) {
+        ShardMap map = local.view().shards();
+        int shard = ref.shard(map.count());
+        return local.serves(shard) || residents.get(shard, ref) != null ? local.self : unlessUseless(map.primary(shard));
+    }
+
     private String whyUnserved(Route route) {
         if (awaitsRestore(route)) {
             return Restoration.UNDER_WAY;

@@ -75,8 +75,8 @@ public final class Settling {
         @Nullable
         Arrival newer;
 
-        Arrival(ThreadSegment segment, Travel travel, long hop, long beganNanos, long arrivedNanos) {
-            super(travel.base(), travel.baseDepth(), hop, segment.journey(), beganNanos, travel.tails());
+        Arrival(ThreadSegment segment, Journey brought, long arrivedNanos) {
+            super(brought, segment.journey());
             this.segment = segment;
             this.arrivedNanos = arrivedNanos;
         }
@@ -108,10 +108,10 @@ public final class Settling {
 
     // The member that has the call
 
-    /** A travelling call has come with that hop. Its tails' times count from that time. */
-    Journey arrived(ThreadSegment segment, Travel travel, long hop, long beganNanos) {
+    /** A call that has travelled here has got a segment. Gives its journey as that segment's. */
+    Journey arrived(ThreadSegment segment, Journey brought) {
         long now = local.loop.heldNanos();
-        Arrival arrival = new Arrival(segment, travel, hop, beganNanos, now);
+        Arrival arrival = new Arrival(segment, brought, now);
         append(arrival, now);
         checkAfter(REST_NANOS);
         return arrival;

@@ -52,16 +52,25 @@ public final class Visits {
 
     /** Returns whether the Java thread may run another segment. */
     private boolean runJob() {
+        Thread own = beginJob(loader);
+        ThreadSegment segment = Objects.requireNonNull(ThreadSegments.of(own));
+        run(segment, true);
+        return !segment.keepsThread() && isAsGoodAsNew(own);
+    }
+
+    /** What the calling Java thread has noted was about the job that it ran before. Returns that thread. */
+    static Thread beginJob(ClassLoader loader) {
         Thread own = Thread.currentThread();
-        // What the Java thread has noted was about the segment that it ran before.
         FrameMemo.forget(own);
         Attention.forgetExcuse();
         if (own.getContextClassLoader() != loader) {
             own.setContextClassLoader(loader);
         }
-        ThreadSegment segment = Objects.requireNonNull(ThreadSegments.of(own));
-        run(segment, true);
-        return !segment.keepsThread() && !ThreadLocals.areInUse() && !own.isInterrupted();
+        return own;
+    }
+
+    static boolean isAsGoodAsNew(Thread own) {
+        return !ThreadLocals.areInUse() && !own.isInterrupted();
     }
 
     private void runAlone() {

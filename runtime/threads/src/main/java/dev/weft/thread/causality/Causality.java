@@ -1,5 +1,6 @@
 package dev.weft.thread.causality;
 
+import dev.weft.thread.message.CallChain;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.api.Line;
 import dev.weft.thread.base.Limits;
@@ -50,10 +51,14 @@ public final class Causality {
 
     /** Writes the records that the head takes to the peer. False if it may leave only once they are {@linkplain #allSaved saved}. */
     public boolean packRecords(ThreadSegment segment, long peer, Out records) {
-        RecordSet deps = segment.deps();
         if (!segment.linesAreOut()) {
             return false; // nothing on another member would wait for them
         }
+        return packRecords(segment.deps(), segment.callChain(), segment.contended() > 0, peer, records);
+    }
+
+    /** The same for a thread with those records and that call chain. */
+    public boolean packRecords(RecordSet deps, CallChain chain, boolean isContended, long peer, Out records) {
         if (deps.isEmpty()) {
             return sets.pack(deps, 0, peer, records);
         }
@@ -63,13 +68,13 @@ public final class Causality {
         }
         // A queue that forms during a wait spreads along nested monitors, so their holder does not wait for one to
         // show.
-        boolean holdsOthersUp = segment.contended() > 0 || segment.callChain().holdsSeveral();
+        boolean holdsOthersUp = isContended || chain.holdsSeveral();
         return sets.pack(deps, holdsOthersUp ? RecordSets.LARGE_BOUND : RecordSets.SMALL_BOUND, peer, records);
     }
 
     /** The head has brought these records. They stand for all that it had when it last left this member. */
-    public void arrived(ThreadSegment segment, byte[] records) {
-        segment.setDeps(records.length == 0 ? RecordSet.NONE : sets.arrive(records));
+    public RecordSet arrived(byte[] records) {
+        return records.length == 0 ? RecordSet.NONE : sets.arrive(records);
     }
 
     // Between a thread and an object

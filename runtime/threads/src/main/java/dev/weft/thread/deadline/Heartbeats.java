@@ -3,6 +3,9 @@ package dev.weft.thread.deadline;
 import dev.weft.link.Links;
 import dev.weft.membership.Timing;
 import dev.weft.model.Ref;
+import dev.weft.model.ThreadId;
+import dev.weft.thread.head.Progress;
+import dev.weft.thread.state.UnlistedHead;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.base.SlicedScan;
@@ -55,6 +58,9 @@ public final class Heartbeats {
 
     /** A call with more than this left of its voucher needs no excuse before the next scan. */
     private static final long HELD_NANOS = Limits.FAULT_TIMEOUT_NANOS - PERIOD_NANOS / 2;
+
+    /** A head that has waited this long for its turn, or run for as long, gets a segment at the next tick. */
+    private static final long LONGEST_UNLISTED_NANOS = 400 * Limits.MILLI;
 
     /** What the next {@link Heartbeat} to one origin will hold. */
     private static final class News {
@@ -136,6 +142,17 @@ public final class Heartbeats {
         segment.progressArrives(baggage.progressMillis(), activity(segment), now);
     }
 
+    /**
+     * A step for a head that has no segment, and came at that time. Returns the progress to send along, or a negative number if it must
+     * be listed before it does anything.
+     */
+    public int passing(Baggage baggage, long arrivedNanos) {
+        long now = local.loop.heldNanos();
+        return vouchers.letPass(baggage.vouchedUntil(), now) && local.membership.leasedAt(now)
+                ? Progress.afterPassing(baggage.progressMillis(), now - arrivedNanos, now - pauses.thawedNanos(now))
+                : -1;
+    }
+
     /** The head has tried a step, and so may have parked in the runtime or gone on. */
     public void stepped(ThreadSegment segment) {
         activateIfOwn(segment);
@@ -149,7 +166,7 @@ public final class Heartbeats {
         if (!segment.isActive()
                 && segment.lifetime() != null
                 && segment.death() == null
-                && segments.get(segment.id) == segment) {
+                && segments.has(segment)) {
             segments.active.add(segment);
             retract(segment);
             segment.beginAnew(local.loop.heldNanos());
@@ -225,9 +242,9 @@ public final class Heartbeats {
         return segment.followsAPause(now, pauses.thawedNanos(now));
     }
 
-    public void sent(ThreadSegment segment, long to) {
+    public void sent(ThreadId thread, long to) {
         if (local.links.backlog(to, Links.Lane.THREADS) > LONG_TRANSFER_BYTES) {
-            transfers.put(segment.id.origin(), to);
+            transfers.put(thread.origin(), to);
         }
     }
 
@@ -278,6 +295,9 @@ public final class Heartbeats {
             news.values().forEach(waiting -> waiting.isDue = true);
         }
         queues.tick();
+        // The time limits on a save count from when its wait is listed.
+        segments.unlisted.listIf(
+                head -> now - head.arrivedNanos > (head.isAnswering() ? Limits.TICK_NANOS : LONGEST_UNLISTED_NANOS));
         pressed.removeIf(segment -> !awaitsReport(segment));
         if (!scan.isUnderWay() && (vouchers.takeHeadUncovered() || now - nextScanNanos >= 0)) {
             nextScanNanos = now + PERIOD_NANOS - Limits.TICK_NANOS / 2;
@@ -285,6 +305,7 @@ public final class Heartbeats {
                     .values()
                     .removeIf((long to) -> local.links.backlog(to, Links.Lane.THREADS) <= LONG_TRANSFER_BYTES);
             transfers.keySet().forEach(this::headsOf);
+            segments.unlisted.listIf(head -> needsExamining(head, now));
             scan.run(segments.active.copy());
         } else if (outages.isJustOver(now) && ++ticks % 2 == 0 && !newcomers.isUnderWay()) {
             newcomers.run(segments.active.copy());
@@ -297,6 +318,14 @@ public final class Heartbeats {
 
     public boolean isIdle() {
         return news.isEmpty() && transfers.isEmpty() && pressed.isEmpty() && queues.isEmpty();
+    }
+
+    /** To list every head of a busy member would only add to its load, so its origins hear of that here. */
+    private boolean needsExamining(UnlistedHead head, long now) {
+        if (pauses.isBusy()) {
+            headsOf(head.thread.origin());
+        }
+        return local.membership.nanosUntil(head.vouchedUntil(), now) < HELD_NANOS;
     }
 
     private void examine(ThreadSegment segment) {

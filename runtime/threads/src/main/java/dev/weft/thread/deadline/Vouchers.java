@@ -108,6 +108,12 @@ public final class Vouchers {
         }
     }
 
+    /** A step for a head that has no segment: whether its voucher lasts so long that nobody need watch or renew it. */
+    boolean letPass(long vouchedUntil, long now) {
+        expire();
+        return local.membership.nanosUntil(vouchedUntil, now) >= RENEW_AT_ONCE_BELOW_NANOS;
+    }
+
     private void answered(long origin, Vouched answer) {
         long now = local.loop.heldNanos();
         long[] triples = answer.triples();
@@ -384,7 +390,7 @@ public final class Vouchers {
     }
 
     private boolean isOver(ThreadSegment segment) {
-        return segment.death() != null || segments.get(segment.id) != segment;
+        return segment.death() != null || !segments.has(segment);
     }
 
     private void updateAttention() {

@@ -1,5 +1,6 @@
 package dev.weft.thread.head;
 
+import dev.weft.thread.message.Tail;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,7 @@ public class Journey {
     /** The time of this member's clock from which the tails' times count. */
     public final long beganNanos;
 
-    /** See {@link dev.weft.thread.message.Tail}. */
+    /** See {@link Tail}. */
     private byte[] tails;
 
     public Journey(long base, int baseDepth, long hop, @Nullable Journey outer, long beganNanos, byte[] tails) {
@@ -33,11 +34,17 @@ public class Journey {
         this.tails = tails;
     }
 
+    /** The same stay, inside that one. */
+    public Journey(Journey same, @Nullable Journey outer) {
+        this(same.base, same.baseDepth, same.hop, outer, same.beganNanos, same.tails);
+    }
+
     public final byte[] tails() {
         return tails;
     }
 
-    public final void setTails(byte[] waiting) {
-        tails = waiting;
+    /** Makes it the innermost. */
+    public final void add(Tail tail) {
+        tails = tail.before(tails);
     }
 }

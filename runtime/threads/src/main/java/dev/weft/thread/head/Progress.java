@@ -114,6 +114,16 @@ public class Progress {
         }
     }
 
+    /**
+     * The count that a head leaves with which has stayed on a member for that long, with no segment. It is negative if a segment would
+     * have had something to tell: of enough progress, of a long wait, or of a pause.
+     */
+    public static int afterPassing(int countedMillis, long stayNanos, long sinceThawNanos) {
+        long counted = countedMillis * Limits.MILLI + HOP_NANOS + Math.min(stayNanos, MOST_FOR_A_WAIT_NANOS);
+        boolean isQuiet = counted < ENOUGH_NANOS && stayNanos <= LONG_WAIT_NANOS && sinceThawNanos >= LONG_WAIT_NANOS;
+        return isQuiet ? (int) (counted / Limits.MILLI) : -1;
+    }
+
     public final void progressArrives(int countedMillis, Activity next, long now) {
         countedNanos = countedMillis * Limits.MILLI + HOP_NANOS;
         activity = next;

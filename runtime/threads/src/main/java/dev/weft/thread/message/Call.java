@@ -31,8 +31,8 @@ public record Call(
     private static final int OP = 32;
     private static final int FIXED_BYTES = 33;
 
-    /** Fills the baggage. The function gives the operation that has a tag. */
-    public static Call read(In in, Baggage baggage, IntFunction<Op> ops) {
+    /** The function gives the operation that has a tag. */
+    public static Call read(In in, IntFunction<Op> ops) {
         int at = in.skip(FIXED_BYTES);
         byte[] bytes = in.array();
         return new Call(
@@ -40,7 +40,7 @@ public record Call(
                 Bytes.i32(bytes, at + DEPTH),
                 Bytes.i32(bytes, at + DELAY),
                 CallChain.read(in),
-                baggage.read(in),
+                Baggage.read(in),
                 ops.apply(bytes[at + OP] & 0xFF),
                 new Ref(in.raw(Bytes.i32(bytes, at + REF_BYTES))),
                 in.raw(Bytes.i32(bytes, at + PAYLOAD_BYTES)));

@@ -8,9 +8,8 @@ import dev.weft.wire.Out;
 public record Return(ThreadId thread, Baggage baggage, Reply reply) implements Message {
     public static final int TAG = 1;
 
-    /** Fills the baggage. */
-    public static Return read(In in, Baggage baggage) {
-        return new Return(ThreadId.read(in), baggage.read(in), Reply.read(in));
+    public static Return read(In in) {
+        return new Return(ThreadId.read(in), Baggage.read(in), Reply.read(in));
     }
 
     @Override

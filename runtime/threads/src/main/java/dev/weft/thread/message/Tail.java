@@ -42,8 +42,9 @@ public record Tail(
         return whole;
     }
 
-    /** Writes this one, and then those further out. */
-    public void writeBefore(byte[] outer, Out out) {
+    /** This one, and then those further out. */
+    public byte[] before(byte[] outer) {
+        Out out = new Out(outer.length + object.bytes().length + frame.length + 64);
         out.u8(0).bytes(object.bytes()).u8(0).bytes(frame);
         out.varints(leftNanos, nanos, onwardNanos, lockNanos, waitNanos);
         if (outer.length > 0) {
@@ -52,6 +53,7 @@ public record Tail(
             shorten(in, frame, out);
             out.raw(outer, in.position(), in.remaining());
         }
+        return out.toBytes();
     }
 
     /** Copies a field that is whole, as that of a first tail is. */

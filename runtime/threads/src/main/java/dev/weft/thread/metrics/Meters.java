@@ -1,5 +1,6 @@
 package dev.weft.thread.metrics;
 
+import dev.weft.model.ThreadId;
 import dev.weft.ThreadFailedError;
 import dev.weft.inspect.CallTime;
 import dev.weft.inspect.Histogram;
@@ -99,9 +100,8 @@ public final class Meters {
         if (frame == null) {
             return;
         }
-        calls++;
         long now = local.loop.heldNanos();
-        callTimes.add(now - sinceNanos);
+        count(frame.ref(), sinceNanos, now);
         MethodName method = frame.method();
         if (method != null && !frame.hasLeft()) {
             methods.add(
@@ -114,10 +114,24 @@ public final class Meters {
                     frame.lockNanos(),
                     frame.waitNanos());
         }
+    }
+
+    /** The same for a call that has waited for nothing. It has no method if its frame has left, and is timed when that is {@link #finished}. */
+    public void served(ThreadId thread, Ref object, @Nullable MethodName method, long sinceNanos) {
+        long now = local.loop.heldNanos();
+        count(object, sinceNanos, now);
+        if (method != null) {
+            methods.add(method, object, thread, sinceNanos, now, 0, 0, 0);
+        }
+    }
+
+    private void count(Ref object, long sinceNanos, long now) {
+        calls++;
+        callTimes.add(now - sinceNanos);
         if (--untilSample == 0) {
             // Uneven gaps, so that a program's own rhythm does not decide which objects are seen.
             untilSample = 1 + Math.floorMod(HashCommon.murmurHash3(calls), 2 * SAMPLE - 1);
-            called.add(frame.ref(), now);
+            called.add(object, now);
         }
     }
 

@@ -9,13 +9,12 @@ import dev.weft.wire.Out;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-/** A call is read as it was written, and keeps nothing of the last one that was read into the same baggage. */
+/** A call is read as it was written. */
 class HeadBytesTest {
     private final Random random = new Random(1);
 
     @Test
     void everyFieldComesBack() {
-        Baggage read = new Baggage();
         for (int i = 0; i < 2_000; i++) {
             CallChain chain = new CallChain(0);
             for (int left = random.nextInt(5); left > 0; left--) {
@@ -29,7 +28,7 @@ class HeadBytesTest {
 
             In in = new In(out.toBytes());
             assertThat(in.u8()).isEqualTo(Call.TAG);
-            assertThat(Call.read(in, read, tag -> tag == Op.INVOKE.tag() ? Op.INVOKE : Op.WAIT))
+            assertThat(Call.read(in, tag -> tag == Op.INVOKE.tag() ? Op.INVOKE : Op.WAIT))
                     .usingRecursiveComparison()
                     .ignoringFields("callChain.entries")
                     .isEqualTo(call);

@@ -1,0 +1,198 @@
+package dev.weft.thread.call;
+
+import dev.weft.model.Ref;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.records.RecordSets;
+import dev.weft.thread.head.Journey;
+import dev.weft.thread.message.Op;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.metrics.Meters;
+import dev.weft.thread.state.SaveWait;
+import dev.weft.thread.state.ThreadSegments;
+import dev.weft.thread.state.UnlistedHeads;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the calls that need no segment; see {@code docs/internals/brief-visits.md}. A {@link Head} waits for its turn unlisted, tries its
+ * call as a {@link BriefVisit}, and leaves with the reply or with its frame's last call.
+ *
+ * <p>Invariant: all that an unlisted head does, it does within one hold of the lock, in which it was {@linkplain HeadMoves#letsPass let
+ * pass}. Between two such holds it is like a call on its way, so it can be {@linkplain #list listed} at any time.
+ */
+public final class PassingHeads {
+    private final LocalMember local;
+    private final UnlistedHeads unlisted;
+    private final RecordSets sets;
+    private final HeadMoves heads;
+    private final Journeys journeys;
+    private final Owners owners;
+    private final BriefVisits visits;
+    private final IncomingCalls incoming;
+    private final Meters meters;
+    private final ClassLoader loader;
+
+    public PassingHeads(
+            LocalMember local,
+            ThreadSegments segments,
+            RecordSets sets,
+            HeadMoves heads,
+            Journeys journeys,
+            Owners owners,
+            BriefVisits visits,
+            IncomingCalls incoming,
+            Meters meters,
+            ClassLoader loader) {
+        this.local = local;
+        this.unlisted = segments.unlisted;
+        this.sets = sets;
+        this.heads = heads;
+        this.journeys = journeys;
+        this.owners = owners;
+        this.visits = visits;
+        this.incoming = incoming;
+        this.meters = meters;
+        this.loader = loader;
+    }
+
+    /** The head has come, and was not turned away. */
+    void arrive(Head head) {
+        if (head.op == Op.INVOKE && head.delayMillis == 0 && mayTry(head) && heads.mayStayUnlisted(head)) {
+            unlisted.add(head);
+            local.loop.submit(head, head);
+        } else {
+            incoming.receive(head);
+        }
+    }
+
+    /** A large request comes apart, and a sizeable one needs room. A re-entry belongs on the member that has the hold. */
+    private boolean mayTry(Head head) {
+        int shards = local.view().shards().count();
+        if (shards == 0 || head.payload.length == 0 || LargeTransfers.countedBytes(head.payload) != 0) {
+            return false;
+        }
+        head.call = visits.maybeCall(head.ref, head.ref.shard(shards), head.payload);
+        return head.call != null && !(head.chain.holdsAny() && head.chain.holder(local.monitorNames.of(head.ref)) != 0);
+    }
+
+    /** For a head that is no longer among the unlisted. What it has tried and not closed is tried again, by its segment. */
+    void list(Head head) {
+        head.isOver = true;
+        if (head.visit != null) {
+            head.visit.drop();
+        }
+        if (!heads.turnsAway(head)) {
+            incoming.receive(head);
+        }
+    }
+
+    /** The head's job. Returns whether the Java thread is as good as new. */
+    boolean run(Head head) {
+        Thread own = Visits.beginJob(loader);
+        BriefVisit visit;
+        try (var _ = local.loop.lock()) {
+            visit = head.isOver ? null : open(head);
+        }
+        while (visit != null) {
+            visit.run(Journeys.letFrameLeave(head));
+            try (var _ = local.loop.lock()) {
+                visit = close(head, visit);
+            }
+        }
+        return Visits.isAsGoodAsNew(own);
+    }
+
+    /** Null if the head has been listed instead. */
+    private @Nullable BriefVisit open(Head head) {
+        head.openedNanos = local.loop.heldNanos();
+        int shard = head.ref.shard(local.view().shards().count());
+        head.visit = visits.maybeOpen(Objects.requireNonNull(head.call), head.ref, shard, head.payload, head.deps);
+        if (head.visit == null) {
+            giveUp(head);
+        }
+        return head.visit;
+    }
+
+    private void giveUp(Head head) {
+        if (unlisted.remove(head)) {
+            list(head);
+        }
+    }
+
+    /** Gives the visit that is to follow here, if there is one. */
+    private @Nullable BriefVisit close(Head head, BriefVisit visit) {
+        if (!head.isOver && !heads.letsPass(head)) {
+            giveUp(head);
+        }
+        BriefVisit.Ending ending = visit.close();
+        head.visit = null;
+        if (ending == BriefVisit.Ending.NEEDS_THREAD) {
+            giveUp(head);
+            return null;
+        }
+        head.deps = visit.deps();
+        if (visit.hasWritten()) {
+            head.writtenShard = visit.shard;
+        }
+        if (ending == BriefVisit.Ending.LEFT) {
+            return goOn(head, visit);
+        }
+        meters.served(head.thread, head.ref, visit.method(), head.openedNanos);
+        head.reply = Reply.done(visit.reply());
+        answer(head);
+        return null;
+    }
+
+    /** The frame has left, and its last call takes the place of its own. */
+    private @Nullable BriefVisit goOn(Head head, BriefVisit ended) {
+        meters.served(head.thread, head.ref, null, head.openedNanos);
+        long now = local.loop.heldNanos();
+        Journey journey = Journeys.addTail(head, ended.rest(), now - head.openedNanos, now);
+        Ref target = ended.target();
+        head.journey = journey;
+        head.ref = target;
+        head.payload = ended.nextRequest();
+        head.depth++;
+        long owner = owners.guess(target);
+        if (owner == local.self && mayTry(head)) {
+            return open(head);
+        }
+        if (owner != local.self && owner != 0 && journeys.canFinishOn(owner) && heads.mayLeave(head, owner)) {
+            leave(head);
+            heads.forward(head, owner, journeys.travelOf(journey));
+        } else {
+            giveUp(head);
+        }
+        return null;
+    }
+
+    private void leave(Head head) {
+        unlisted.remove(head);
+        head.isOver = true;
+    }
+
+    /** Comes in a hold in which the head was let pass. */
+    private void answer(Head head) {
+        Reply reply = Objects.requireNonNull(head.reply);
+        if (head.journey != null) {
+            giveUp(head);
+        } else if (heads.mayLeave(head, head.caller)) {
+            leave(head);
+            heads.answer(head, reply);
+        } else {
+            sets.save(head.deps, () -> saved(head));
+        }
+    }
+
+    /** The save may also have been given up. */
+    private void saved(Head head) {
+        if (head.isOver) {
+            return;
+        }
+        if (sets.isSaved(head.deps) && heads.letsPass(head)) {
+            answer(head);
+        } else {
+            giveUp(head);
+        }
+    }
+}

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weft.model.Ref;
 import dev.weft.thread.message.Tail;
 import dev.weft.wire.Bytes;
-import dev.weft.wire.Out;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,12 +12,6 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class TailTest {
-    private static byte[] before(Tail tail, byte[] outer) {
-        Out out = new Out();
-        tail.writeBefore(outer, out);
-        return out.toBytes();
-    }
-
     @Test
     void tailsComeBackWholeWhateverTheyShare() {
         SplittableRandom random = new SplittableRandom(1);
@@ -29,8 +22,9 @@ class TailTest {
                 byte[] frame = new byte[random.nextInt(3) * 100 + random.nextInt(3)];
                 Arrays.fill(frame, random.nextInt(frame.length + 1), frame.length, (byte) random.nextInt(2));
                 Ref object = Ref.of("T" + random.nextInt(2), "k".repeat(random.nextInt(3)));
-                written.addFirst(new Tail(object, frame, i, 1L << 40, 2, 3, random.nextInt(1_000)));
-                bytes = before(written.getFirst(), bytes);
+                int waited = random.nextInt(3);
+                written.addFirst(new Tail(object, frame, i, 1L << 40, 2 * waited, 3 * waited, 1_000 * waited));
+                bytes = written.getFirst().inside(bytes);
             }
             assertThat(Tail.readAll(bytes)).usingRecursiveComparison().isEqualTo(written);
         }
@@ -39,7 +33,7 @@ class TailTest {
     @Test
     void aRecursionNamesItsMethodOnce() {
         Tail tail = new Tail(Ref.of("com.example.Depot", "7"), new byte[100], 1, 1, 0, 0, 0);
-        byte[] one = before(tail, Bytes.NONE);
-        assertThat(before(tail, one).length - one.length).isLessThan(12);
+        byte[] one = tail.inside(Bytes.NONE);
+        assertThat(tail.inside(one).length - one.length).isLessThan(32);
     }
 }

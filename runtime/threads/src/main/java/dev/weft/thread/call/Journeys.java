@@ -1,5 +1,6 @@
 package dev.weft.thread.call;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import dev.weft.RefusedError;
 import dev.weft.inspect.MethodName;
@@ -176,14 +177,20 @@ public final class Journeys {
         Frame below = segment.coverFrame();
         try {
             Tails.Ending ending = app.invoking().tails().answer(segment, outcomeOf(reply));
-            long now = local.loop.nanoTime();
-            for (Tail tail : Tail.readAll(journey.tails())) {
-                long left = journey.beganNanos + tail.leftNanos();
-                long away = now - left;
-                MethodName method = ending.finish(tail.object(), tail.frame());
-                now = local.loop.nanoTime();
-                try (var _ = local.loop.lock()) {
-                    meters.finished(segment, method, tail, left - tail.nanos(), now, away);
+            List<Tail> tails = Tail.readAll(journey.tails());
+            MethodName[] methods = new MethodName[tails.size()];
+            long[] nanos = new long[methods.length + 1];
+            nanos[0] = local.loop.nanoTime();
+            for (int i = 0; i < methods.length; i++) {
+                Tail tail = tails.get(i);
+                methods[i] = ending.finish(tail.object(), tail.frame());
+                nanos[i + 1] = local.loop.nanoTime();
+            }
+            try (var _ = local.loop.lock()) {
+                for (int i = 0; i < methods.length; i++) {
+                    Tail tail = tails.get(i);
+                    long left = journey.beganNanos + tail.leftNanos();
+                    meters.finished(segment, methods[i], tail, left - tail.nanos(), nanos[i + 1], nanos[i] - left);
                 }
             }
             return Reply.done(ending.reply());

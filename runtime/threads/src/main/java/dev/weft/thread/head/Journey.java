@@ -45,6 +45,6 @@ public class Journey {
 
     /** Makes it the innermost. */
     public final void add(Tail tail) {
-        tails = tail.before(tails);
+        tails = tail.inside(tails);
     }
 }

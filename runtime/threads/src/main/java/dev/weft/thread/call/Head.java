@@ -64,10 +64,6 @@ final class Head extends UnlistedHead implements Loop.Gate, BooleanSupplier {
     @Nullable
     ThreadSegment behind;
 
-    /** How the call may be tried, if it may. */
-    @Nullable
-    BriefCall call;
-
     /** Null unless the call is being tried. */
     @Nullable
     BriefVisit visit;

@@ -63,7 +63,11 @@ public final class Owners {
      * Where a call that travels is to go next, or 0 if that is not known. It may be wrong, as for an object that is on loan, since a
      * member that does not own the object sends such a call on.
      */
-    long guess(Ref ref) {
+    long guess(Ref ref, CallChain chain) {
+        long holder = chain.holdsAny() ? chain.holder(local.monitorNames.of(ref)) : 0;
+        if (holder != 0) {
+            return holder;
+        }
         ShardMap map = local.view().shards();
         int shard = ref.shard(map.count());
         return local.serves(shard) || residents.get(shard, ref) != null ? local.self : unlessUseless(map.primary(shard));

@@ -1,5 +1,6 @@
 package dev.weft.thread.call;
 
+import dev.weft.thread.api.Application;
 import dev.weft.model.Ref;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.records.RecordSets;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PassingHeads {
     private final LocalMember local;
+    private final Application app;
     private final UnlistedHeads unlisted;
     private final RecordSets sets;
     private final HeadMoves heads;
@@ -34,6 +36,7 @@ public final class PassingHeads {
 
     public PassingHeads(
             LocalMember local,
+            Application app,
             ThreadSegments segments,
             RecordSets sets,
             HeadMoves heads,
@@ -44,6 +47,7 @@ public final class PassingHeads {
             Meters meters,
             ClassLoader loader) {
         this.local = local;
+        this.app = app;
         this.unlisted = segments.unlisted;
         this.sets = sets;
         this.heads = heads;
@@ -65,14 +69,12 @@ public final class PassingHeads {
         }
     }
 
-    /** A large request comes apart, and a sizeable one needs room. A re-entry belongs on the member that has the hold. */
+    /** A large request comes apart, and a sizeable one needs room. */
     private boolean mayTry(Head head) {
-        int shards = local.view().shards().count();
-        if (shards == 0 || head.payload.length == 0 || LargeTransfers.countedBytes(head.payload) != 0) {
-            return false;
-        }
-        head.call = visits.maybeCall(head.ref, head.ref.shard(shards), head.payload);
-        return head.call != null && !(head.chain.holdsAny() && head.chain.holder(local.monitorNames.of(head.ref)) != 0);
+        return head.payload.length > 0
+                && LargeTransfers.countedBytes(head.payload) == 0
+                && local.view().shards().count() > 0
+                && app.invoking().maybeBrief(head.ref, head.payload) != null;
     }
 
     /** For a head that is no longer among the unlisted. What it has tried and not closed is tried again, by its segment. */
@@ -106,7 +108,7 @@ public final class PassingHeads {
     private @Nullable BriefVisit open(Head head) {
         head.openedNanos = local.loop.heldNanos();
         int shard = head.ref.shard(local.view().shards().count());
-        head.visit = visits.maybeOpen(Objects.requireNonNull(head.call), head.ref, shard, head.payload, head.deps);
+        head.visit = visits.maybeOpen(head.ref, shard, head.payload, head.deps);
         if (head.visit == null) {
             giveUp(head);
         }
@@ -153,7 +155,7 @@ public final class PassingHeads {
         head.ref = target;
         head.payload = ended.nextRequest();
         head.depth++;
-        long owner = owners.guess(target);
+        long owner = owners.guess(target, head.chain);
         if (owner == local.self && mayTry(head)) {
             return open(head);
         }

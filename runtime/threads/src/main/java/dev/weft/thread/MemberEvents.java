@@ -1,6 +1,5 @@
 package dev.weft.thread;
 
-import dev.weft.thread.state.ThreadSegments;
 import dev.weft.membership.View;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.deadline.Heartbeats;
@@ -12,6 +11,7 @@ import dev.weft.thread.lifecycle.Joins;
 import dev.weft.thread.records.MemberRecords;
 import dev.weft.thread.resident.BackupExports;
 import dev.weft.thread.resident.Loans;
+import dev.weft.thread.state.ThreadSegments;
 
 /** Passes each change of the view, or of this member's lease, to the parts that it concerns, in order. */
 record MemberEvents(

@@ -22,7 +22,7 @@ class TailTest {
                 byte[] frame = new byte[random.nextInt(3) * 100 + random.nextInt(3)];
                 Arrays.fill(frame, random.nextInt(frame.length + 1), frame.length, (byte) random.nextInt(2));
                 Ref object = Ref.of("T" + random.nextInt(2), "k".repeat(random.nextInt(3)));
-                int waited = random.nextInt(3);
+                long waited = random.nextInt(3);
                 written.addFirst(new Tail(object, frame, i, 1L << 40, 2 * waited, 3 * waited, 1_000 * waited));
                 bytes = written.getFirst().inside(bytes);
             }

@@ -48,6 +48,7 @@ public abstract class BriefCall {
         debt = Math.max(0, debt - KEPT);
     }
 
-    public final void lost(int stateBytes, boolean tookLong) { debt += LOST * (tookLong ? LOSSES_PER_SLICE : 1 + stateBytes / STATE_BYTES_PER_LOSS);
+    public final void lost(int stateBytes, boolean tookLong) {
+        debt += LOST * (tookLong ? LOSSES_PER_SLICE : 1 + stateBytes / STATE_BYTES_PER_LOSS);
     }
 }

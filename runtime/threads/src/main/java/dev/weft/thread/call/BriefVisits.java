@@ -83,7 +83,7 @@ public final class BriefVisits {
         }
         byte[] state = resident != null ? resident.state() : residents.stored(ref, shard, MOST_STATE_BYTES);
         if (state == null || state.length > MOST_STATE_BYTES || Intent.isOne(state)) {
- call.lost(0, false);
+            call.lost(0, false);
             return null;
         }
         Object body = resident == null ? null : resident.takeBody();
@@ -115,7 +115,7 @@ public final class BriefVisits {
     /** False, with nothing changed, if the visit does not count. */
     boolean keep(BriefVisit visit) {
         // Large arguments and results wait for room, which takes a thread.
-boolean isKept = visit.hasEnded() && LargeTransfers.countedBytes(visit.reply()) == 0 && commit(visit);
+        boolean isKept = visit.hasEnded() && LargeTransfers.countedBytes(visit.reply()) == 0 && commit(visit);
         if (isKept) {
             visit.call.kept(visit);
         } else {

@@ -1,8 +1,8 @@
 package dev.weft.thread.call;
 
-import dev.weft.thread.api.BriefCall;
 import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
+import dev.weft.thread.api.BriefCall;
 import dev.weft.thread.head.Journey;
 import dev.weft.thread.message.Baggage;
 import dev.weft.thread.message.Call;
@@ -63,6 +63,12 @@ final class Head extends UnlistedHead implements Loop.Gate, BooleanSupplier {
     /** The thread's segment here, if it has come back. That waits in a call, and knows nothing of an unlisted head. */
     @Nullable
     ThreadSegment behind;
+
+    /** How the call may be tried, if it may, and its object's shard. */
+    @Nullable
+    BriefCall call;
+
+    int shard;
 
     /** Null unless the call is being tried. */
     @Nullable

@@ -1,7 +1,5 @@
 package dev.weft.thread.call;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.weft.RefusedError;
 import dev.weft.inspect.MethodName;
 import dev.weft.thread.api.Application;
@@ -19,9 +17,10 @@ import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.transaction.Performer;
 import dev.weft.wire.Bytes;
-import dev.weft.wire.Out;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What {@link IncomingCalls} does for a call that travels; see {@code docs/internals/travel.md}. A frame that ends at its last call becomes

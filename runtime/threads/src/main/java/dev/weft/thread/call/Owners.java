@@ -70,7 +70,9 @@ public final class Owners {
         }
         ShardMap map = local.view().shards();
         int shard = ref.shard(map.count());
-        return local.serves(shard) || residents.get(shard, ref) != null ? local.self : unlessUseless(map.primary(shard));
+        return local.serves(shard) || residents.get(shard, ref) != null
+                ? local.self
+                : unlessUseless(map.primary(shard));
     }
 
     private String whyUnserved(Route route) {

@@ -1,14 +1,12 @@
 package dev.weft.thread.call;
 
-import dev.weft.thread.api.Application;
 import dev.weft.model.Ref;
 import dev.weft.thread.base.LocalMember;
-import dev.weft.thread.records.RecordSets;
 import dev.weft.thread.head.Journey;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.metrics.Meters;
-import dev.weft.thread.state.SaveWait;
+import dev.weft.thread.records.RecordSets;
 import dev.weft.thread.state.ThreadSegments;
 import dev.weft.thread.state.UnlistedHeads;
 import java.util.Objects;
@@ -23,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PassingHeads {
     private final LocalMember local;
-    private final Application app;
     private final UnlistedHeads unlisted;
     private final RecordSets sets;
     private final HeadMoves heads;
@@ -36,7 +33,6 @@ public final class PassingHeads {
 
     public PassingHeads(
             LocalMember local,
-            Application app,
             ThreadSegments segments,
             RecordSets sets,
             HeadMoves heads,
@@ -47,7 +43,6 @@ public final class PassingHeads {
             Meters meters,
             ClassLoader loader) {
         this.local = local;
-        this.app = app;
         this.unlisted = segments.unlisted;
         this.sets = sets;
         this.heads = heads;
@@ -71,10 +66,13 @@ public final class PassingHeads {
 
     /** A large request comes apart, and a sizeable one needs room. */
     private boolean mayTry(Head head) {
-        return head.payload.length > 0
-                && LargeTransfers.countedBytes(head.payload) == 0
-                && local.view().shards().count() > 0
-                && app.invoking().maybeBrief(head.ref, head.payload) != null;
+        int shards = local.view().shards().count();
+        if (shards == 0 || head.payload.length == 0 || LargeTransfers.countedBytes(head.payload) != 0) {
+            return false;
+        }
+        head.shard = head.ref.shard(shards);
+        head.call = visits.maybeCall(head.ref, head.shard, head.payload);
+        return head.call != null;
     }
 
     /** For a head that is no longer among the unlisted. What it has tried and not closed is tried again, by its segment. */
@@ -107,8 +105,7 @@ public final class PassingHeads {
     /** Null if the head has been listed instead. */
     private @Nullable BriefVisit open(Head head) {
         head.openedNanos = local.loop.heldNanos();
-        int shard = head.ref.shard(local.view().shards().count());
-        head.visit = visits.maybeOpen(head.ref, shard, head.payload, head.deps);
+        head.visit = visits.maybeOpen(Objects.requireNonNull(head.call), head.ref, head.shard, head.payload, head.deps);
         if (head.visit == null) {
             giveUp(head);
         }
@@ -134,7 +131,7 @@ public final class PassingHeads {
         }
         head.deps = visit.deps();
         if (visit.hasWritten()) {
-            head.writtenShard = visit.shard;
+            head.writtenShard = head.shard;
         }
         if (ending == BriefVisit.Ending.LEFT) {
             return goOn(head, visit);

@@ -11,7 +11,6 @@ import dev.weft.thread.interrupt.Interrupts;
 import dev.weft.thread.message.Inbox;
 import dev.weft.thread.message.Message;
 import dev.weft.thread.message.Passed;
-import dev.weft.thread.message.Travel;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import dev.weft.wire.In;

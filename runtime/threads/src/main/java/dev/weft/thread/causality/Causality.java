@@ -1,10 +1,10 @@
 package dev.weft.thread.causality;
 
-import dev.weft.thread.message.CallChain;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.api.Line;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.message.CallChain;
 import dev.weft.thread.records.RecordSet;
 import dev.weft.thread.records.RecordSets;
 import dev.weft.thread.state.Exposure;

@@ -4,8 +4,6 @@ import dev.weft.link.Links;
 import dev.weft.membership.Timing;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
-import dev.weft.thread.head.Progress;
-import dev.weft.thread.state.UnlistedHead;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.base.SlicedScan;
@@ -23,6 +21,7 @@ import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.SaveWait;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
+import dev.weft.thread.state.UnlistedHead;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -163,10 +162,7 @@ public final class Heartbeats {
 
     /** On its origin, any step may be the first of a new call. */
     private void activateIfOwn(ThreadSegment segment) {
-        if (!segment.isActive()
-                && segment.lifetime() != null
-                && segment.death() == null
-                && segments.has(segment)) {
+        if (!segment.isActive() && segment.lifetime() != null && segment.death() == null && segments.has(segment)) {
             segments.active.add(segment);
             retract(segment);
             segment.beginAnew(local.loop.heldNanos());

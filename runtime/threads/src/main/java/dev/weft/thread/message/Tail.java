@@ -19,7 +19,8 @@ import java.util.List;
 @SuppressWarnings("ArrayRecordComponent") // never compared
 public record Tail(
         Ref object, byte[] frame, long leftNanos, long nanos, long onwardNanos, long lockNanos, long waitNanos) {
-    // The fixed part, by the distance from its end. Before it come the object's name, the frame, and perhaps the last three times.
+    // The fixed part, by the distance from its end. Before it come the object's name, the frame, and perhaps the last
+    // three times.
     /** See {@link Lengths}. */
     private static final int LENGTHS = 28;
 
@@ -111,7 +112,8 @@ public record Tail(
             int sharedFrame = Bytes.sharedLength(outer, frameAt, Lengths.ownFrame(lengths), frame);
             if (sharedFrame >= LEAST_SHARED) {
                 int nameBytes = Lengths.ownName(lengths);
-                return append(outer, whole, Bytes.sharedLength(outer, frameAt - nameBytes, nameBytes, name), sharedFrame);
+                return append(
+                        outer, whole, Bytes.sharedLength(outer, frameAt - nameBytes, nameBytes, name), sharedFrame);
             }
         }
         return append(outer, 0, 0, 0);

@@ -1,6 +1,5 @@
 package dev.weft.thread.metrics;
 
-import dev.weft.model.ThreadId;
 import dev.weft.ThreadFailedError;
 import dev.weft.inspect.CallTime;
 import dev.weft.inspect.Histogram;
@@ -12,6 +11,7 @@ import dev.weft.inspect.RecentCalls;
 import dev.weft.inspect.Vitals;
 import dev.weft.latency.CallTimes;
 import dev.weft.model.Ref;
+import dev.weft.model.ThreadId;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Tail;

@@ -47,7 +47,7 @@ public final class Growth {
     /** Whether {@link #requireRoom} would let one state of a loaded object replace the other. */
     public static boolean hasRoom(LocalMember local, Ref ref, int shard, byte[] last, byte[] state) {
         long more = (long) state.length - last.length;
- return more <= 0 || local.shards().room().nodeWithout(shard, more + toLeave(ref, false, more)) == null;
+        return more <= 0 || local.shards().room().nodeWithout(shard, more + toLeave(ref, false, more)) == null;
     }
 
     /** How much of the reserve that growth must leave to others. Records of work that has been let in may use half of it. */

@@ -106,11 +106,11 @@ public abstract class Attempt {
     // Its beginning and end
 
     protected final void allowLeaving(boolean frameMayLeave) {
- mayLeave = frameMayLeave;
-}
+        mayLeave = frameMayLeave;
+    }
 
-/** Makes it the calling thread's {@link #current} one. False if that cannot be. Otherwise {@link #finish} must follow. */
-public final boolean begin() {
+    /** Makes it the calling thread's {@link #current} one. False if that cannot be. Otherwise {@link #finish} must follow. */
+    public final boolean begin() {
         Thread own = Thread.currentThread();
         thread = own;
         frame.running = own;

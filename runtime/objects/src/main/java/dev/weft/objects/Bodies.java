@@ -94,7 +94,11 @@ final class Bodies implements Lifecycle {
 
     @Override
     public @Nullable Object maybeLoadAhead(Ref ref, byte[] state, Consumer<Object> bind) {
-        SharedType type = catalog.typeOf(ref);
+        return maybeLoadAhead(catalog.typeOf(ref), ref, state, bind);
+    }
+
+    @Nullable
+    Object maybeLoadAhead(SharedType type, Ref ref, byte[] state, Consumer<Object> bind) {
         if (type.callbacks.hasOnLoad() || space.knownClasses.isInDoubt() || catalog.mayMeetOuterLoad(type)) {
             return null;
         }

@@ -86,6 +86,12 @@ final class Catalog implements Values.References {
         return type;
     }
 
+    /** As {@link #typeOf}, but null unless that class has been met. It loads nothing. */
+    @Nullable
+    SharedType maybeKnown(Ref ref) {
+        return types.get(ref.type());
+    }
+
     boolean has(String storedName) {
         return KnownClasses.isStoredName(storedName, loader);
     }

@@ -4,6 +4,7 @@ import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Operation;
+import dev.weft.thread.state.Attempt;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameStack;
 import dev.weft.thread.state.SavedLocals;
@@ -64,6 +65,24 @@ final class Departures {
         }
         frame.beginUnwinding(new Leaving(site, frame.path(), target, request));
         return true;
+    }
+
+    /** As {@link #begin}, for an attempt's frame. A site that a frame has left has a path that allows it. */
+    boolean beginAgain(Frame frame, UnwindingSites.Site site, Ref target, byte[] request) {
+        if (site.exit().packed == null || site.exit().stays > 0) {
+            return false;
+        }
+        frame.beginUnwinding(new Leaving(site, frame.path(), target, request));
+        return true;
+    }
+
+    /** The attempt's frame has unwound. It gets no ending if its values do not travel. */
+    void end(Attempt attempt) {
+        Leaving leaving = (Leaving) attempt.frame.callSite();
+        byte[] rest = maybeWrite(Objects.requireNonNull(leaving.site.exit().packed), attempt.frame.savedLocals());
+        if (rest != null && rest.length <= MOST_BYTES) {
+            attempt.left(leaving.target, leaving.request, rest);
+        }
     }
 
     /** The frame has unwound. Returns whether it has left. */

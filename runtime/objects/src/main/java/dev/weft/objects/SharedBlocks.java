@@ -7,6 +7,7 @@ import dev.weft.objects.shared.ScratchCopy;
 import dev.weft.spi.SharedClasses;
 import dev.weft.thread.api.MakingFailure;
 import dev.weft.thread.api.Threads;
+import dev.weft.thread.state.Attempt;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.lending.LockWatch;
 
@@ -16,6 +17,11 @@ public final class SharedBlocks {
 
     /** If the object must first be loaded or constructed, this throws what that does, checked or not. */
     public static void enter(Threads threads, Ref ref) {
+        Attempt attempt = Attempt.current();
+        if (attempt != null && attempt.ref.equals(ref)) {
+            attempt.enter();
+            return;
+        }
         try {
             take(threads, ref);
         } catch (MakingFailure e) {
@@ -38,6 +44,11 @@ public final class SharedBlocks {
     }
 
     public static void exit(Threads threads, Ref ref) {
+        Attempt attempt = Attempt.current();
+        if (attempt != null) {
+            attempt.exit();
+            return;
+        }
         try {
             BorrowingCall.signalling();
         } finally {

@@ -6,6 +6,7 @@ import dev.weft.loop.VirtualThreads;
 import dev.weft.model.Ref;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.base.Limits;
+import dev.weft.thread.state.Attempt;
 import dev.weft.thread.state.Death;
 import dev.weft.thread.state.Lifetime;
 import dev.weft.thread.state.SegmentSignals;
@@ -50,8 +51,18 @@ final class CurrentSegment {
         ThreadSegment segment =
                 VirtualThreads.gateOf(Thread.currentThread()) instanceof ThreadSegment own && own.loop() == loop
                         ? own
-                        : ordinary.get();
+                        : ofOrdinaryThread();
         return segment == null || segment.isAside() ? null : segment;
+    }
+
+    private @Nullable ThreadSegment ofOrdinaryThread() {
+        Attempt.endIfRunning();
+        // The runtime's own threads must get no thread-local, since they are used again.
+        return VirtualThreads.gateOf(Thread.currentThread()) == null ? ordinary.get() : maybeAttached();
+    }
+
+    private @Nullable ThreadSegment maybeAttached() {
+        return ThreadSegments.of(Thread.currentThread()) == null ? null : ordinary.get();
     }
 
     Thread newThread(ThreadSegment segment, Runnable body) {
@@ -62,6 +73,10 @@ final class CurrentSegment {
 
     /** See {@link Threads#aside}. */
     <T extends @Nullable Object> T aside(Supplier<T> observer) {
+        Attempt attempt = Attempt.current();
+        if (attempt != null) {
+            return attempt.aside(() -> aside(observer));
+        }
         ThreadSegment segment = get();
         if (segment != null) {
             segment.setAside(true);

@@ -8,6 +8,7 @@ import dev.weft.thread.call.MonitorOps;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
+import dev.weft.thread.state.Attempt;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameLocks;
 import dev.weft.thread.state.ResidentLocks;
@@ -65,6 +66,10 @@ interface LockingFacade extends Locking, Calling, Facade {
 
     @Override
     default void signal(Ref ref, boolean all) {
+        Attempt attempt = Attempt.current();
+        if (attempt != null && attempt.holdsMonitor() && attempt.ref.equals(ref)) {
+            return; // it is kept only if the object has no waiter
+        }
         ThreadSegment segment = process().segment();
         CallParts.of(segment).blocks().signal(segment, ref, all);
     }

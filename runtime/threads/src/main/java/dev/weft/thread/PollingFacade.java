@@ -1,6 +1,7 @@
 package dev.weft.thread;
 
 import dev.weft.thread.api.Polling;
+import dev.weft.thread.state.Attempt;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameSaves;
 
@@ -8,6 +9,11 @@ import dev.weft.thread.state.FrameSaves;
 interface PollingFacade extends Polling, Facade {
     @Override
     default void poll() {
+        Attempt attempt = Attempt.current();
+        if (attempt != null) {
+            attempt.poll();
+            return;
+        }
         process().segments().poll();
         takeBaselineIfDue();
     }

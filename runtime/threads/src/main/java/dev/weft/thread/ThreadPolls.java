@@ -3,6 +3,7 @@ package dev.weft.thread;
 import dev.weft.loop.Attention;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.resident.ResidentObjects;
+import dev.weft.thread.state.Attempt;
 import dev.weft.thread.state.Death;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameFailure;
@@ -28,6 +29,9 @@ public final class ThreadPolls {
 
     /** Whether the calling thread is neither dead nor without a voucher. */
     public static boolean isWell() {
+        if (Attempt.current() != null) {
+            return true; // no fault is about an attempt
+        }
         ThreadSegment segment = ThreadSegments.of(Thread.currentThread());
         return segment == null || (segment.death() == null && !segment.hasVoucherLapsed());
     }

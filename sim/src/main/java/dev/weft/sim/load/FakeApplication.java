@@ -6,6 +6,7 @@ import dev.weft.model.Ref;
 import dev.weft.model.Replaced;
 import dev.weft.model.StateDiff;
 import dev.weft.sim.cluster.Stack;
+import dev.weft.thread.api.BriefCall;
 import dev.weft.thread.api.Encoding;
 import dev.weft.thread.api.Invoking;
 import dev.weft.thread.api.Lifecycle;
@@ -29,11 +30,13 @@ final class FakeApplication implements Invoking, Lifecycle, Encoding, Undoing {
     private final Workload workload;
     private final Stack stack;
     private final FakeTails tails;
+    private final FakeAttempts attempts;
 
     FakeApplication(Workload workload, Stack stack) {
         this.workload = workload;
         this.stack = stack;
         this.tails = new FakeTails(workload, stack);
+        this.attempts = new FakeAttempts(workload, stack, tails, this::step);
     }
 
     static byte[] request(Step step) {
@@ -55,6 +58,20 @@ final class FakeApplication implements Invoking, Lifecycle, Encoding, Undoing {
     @Override
     public Object load(Ref ref, byte[] state, Consumer<Object> bind) {
         return ofKind(ref, Body.read(state));
+    }
+
+    static Body bodyOf(Ref ref, byte[] state) {
+        return ofKind(ref, Body.read(state));
+    }
+
+    static Draft draftOf(Body body) {
+        byte[] state = body.toBytes();
+        return () -> state;
+    }
+
+    @Override
+    public @Nullable BriefCall maybeBrief(Ref ref, byte[] request) {
+        return FakeAttempts.suits(step(request)) ? attempts : null;
     }
 
     private static Body ofKind(Ref ref, Body body) {

@@ -108,17 +108,19 @@ final class Interpreter {
     /** Whether the frame ends here, and goes with the step's last call. */
     private boolean leaves(Step step) {
         Step last = step.children.getLast();
-        step.hasLeft = step.plan.travels
-                && step.kind == Step.Kind.VISIT
-                && step.handler == Step.Handler.NONE
-                && (last.kind == Step.Kind.CALL || last.kind == Step.Kind.VISIT)
-                && frame != null
-                && canUnwind(frame, last)
-                && frame.canLeave();
+        step.hasLeft = mayLeave(step) && frame != null && canUnwind(frame, last) && frame.canLeave();
         if (step.hasLeft) {
             beginEntering(last);
         }
         return step.hasLeft;
+    }
+
+    static boolean mayLeave(Step step) {
+        Step last = step.children.getLast();
+        return step.plan.travels
+                && step.kind == Step.Kind.VISIT
+                && step.handler == Step.Handler.NONE
+                && (last.kind == Step.Kind.CALL || last.kind == Step.Kind.VISIT);
     }
 
     private boolean isUnwinding() {

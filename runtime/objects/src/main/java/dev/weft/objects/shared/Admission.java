@@ -1,5 +1,6 @@
 package dev.weft.objects.shared;
 
+import dev.weft.thread.state.Attempt;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
@@ -65,6 +66,11 @@ public final class Admission {
     }
 
     private static void entering(Object kind) {
+        Attempt attempt = Attempt.current();
+        if (attempt != null) {
+            check(Identity.of(attempt.frame.maybeBody()), kind);
+            return;
+        }
         ThreadSegment segment = ThreadSegments.of(Thread.currentThread());
         if (segment == null) {
             return;

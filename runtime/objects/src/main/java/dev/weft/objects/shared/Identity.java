@@ -154,7 +154,7 @@ public final class Identity {
 
     /** It is to be a live body. Call this before its constructor or its load, without the loop's lock. */
     public void beginPlain() {
-        admission = Admission.maybeOf(type.type);
+        admission = type.maybeAdmission();
     }
 
     /** The body is finished, and no other thread has been in it. Returns whether it is plain. */
@@ -364,6 +364,11 @@ public final class Identity {
         }
         cached = frame;
         return frame;
+    }
+
+    /** An attempt's frame begins in this body. It could not be found by its thread. */
+    public void entered(Frame frame) {
+        cached = frame;
     }
 
     /** A frame in this body has ended. */

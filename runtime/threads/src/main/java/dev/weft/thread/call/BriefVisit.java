@@ -2,6 +2,7 @@ package dev.weft.thread.call;
 
 import dev.weft.inspect.MethodName;
 import dev.weft.loop.Attention;
+import dev.weft.model.Draft;
 import dev.weft.model.Ref;
 import dev.weft.thread.api.BriefCall;
 import dev.weft.thread.records.RecordSet;
@@ -105,6 +106,11 @@ public final class BriefVisit extends Attempt {
     @Override
     protected void awaitSaves() {
         visits.awaitSaves(this);
+    }
+
+    @Override
+    protected @Nullable Draft maybeDraft() {
+        return visits.encoding().maybeDraft(frame.body(), state);
     }
 
     @Override

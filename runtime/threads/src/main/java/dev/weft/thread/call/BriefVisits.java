@@ -5,6 +5,7 @@ import dev.weft.model.Draft;
 import dev.weft.model.Ref;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.api.BriefCall;
+import dev.weft.thread.api.Encoding;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.change.Intent;
 import dev.weft.thread.fencing.Fencing;
@@ -199,5 +200,9 @@ public final class BriefVisits {
 
     Loop loop() {
         return local.loop;
+    }
+
+    Encoding encoding() {
+        return app.encoding();
     }
 }

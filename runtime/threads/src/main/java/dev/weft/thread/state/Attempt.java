@@ -175,10 +175,20 @@ public abstract class Attempt {
         hasHeld = true;
     }
 
-    /** Returns whether that was a release. */
-    public final boolean exit() {
-        return --holds == 0;
+    /** The outermost exit encodes the state, so that what a release would refuse ends the attempt there. */
+    public final void exit() {
+        if (--holds == 0 && frame.touched() != 0) {
+            Draft saved = maybeDraft();
+            if (saved == null) {
+                throw giveUp();
+            }
+            released(saved);
+            frame.markSaved();
+        }
     }
+
+    /** See {@code Encoding.maybeDraft}. */
+    protected abstract @Nullable Draft maybeDraft();
 
     public final boolean holdsMonitor() {
         return holds > 0;

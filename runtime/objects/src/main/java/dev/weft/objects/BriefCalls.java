@@ -1,0 +1,141 @@
+package dev.weft.objects;
+
+import dev.weft.jdk.JdkAccess;
+import dev.weft.model.Ref;
+import dev.weft.objects.shared.Admission;
+import dev.weft.objects.shared.Identity;
+import dev.weft.objects.shared.Operation;
+import dev.weft.objects.shared.SharedType;
+import dev.weft.thread.api.BriefCall;
+import dev.weft.thread.base.Retention;
+import dev.weft.thread.state.Attempt;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FramePath;
+import dev.weft.values.reflect.RawMemory;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.lang.invoke.MethodHandles;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the methods of plain classes as {@linkplain Attempt attempts}, where {@link Invoker} runs them in frames. */
+final class BriefCalls {
+    /** One method of one class. */
+    private static final class Entry extends BriefCall {
+        private final BriefCalls calls;
+        private final SharedType type;
+        private final Operation operation;
+
+        /** The method of another class that has the same ID. */
+        private final @Nullable Entry next;
+
+        /** No call of it can do without a thread. An attempt may find that out, and any thread may be late to see it. */
+        private boolean needsThread;
+
+        Entry(BriefCalls calls, SharedType type, Operation operation, @Nullable Entry next) {
+            super(operation.method);
+            this.calls = calls;
+            this.type = type;
+            this.operation = operation;
+            this.next = next;
+            needsThread = !operation.isMethod()
+                    || operation.isLambda
+                    || operation.isAtomic
+                    || operation.continuation >= 0
+                    || type.callbacks.hasOnLoad();
+        }
+
+        @Override
+        public void run(Attempt attempt) throws Throwable {
+            if (attempt.begin()) {
+                try {
+                    calls.run(this, attempt);
+                } finally {
+                    attempt.finish();
+                }
+            }
+        }
+    }
+
+    private final Catalog catalog;
+    private final Bodies bodies;
+    private final Messages messages;
+    private final Departures departures;
+
+    /** By their operations' IDs. Guarded by the loop lock. */
+    private final Long2ObjectOpenHashMap<Entry> entries = new Long2ObjectOpenHashMap<>();
+
+    BriefCalls(Catalog catalog, Bodies bodies, Messages messages, Departures departures) {
+        this.catalog = catalog;
+        this.bodies = bodies;
+        this.messages = messages;
+        this.departures = departures;
+        try {
+            MethodHandles.lookup().ensureInitialized(Entry.class); // no class may be loaded under the loop lock
+        } catch (IllegalAccessException e) {
+            throw JdkAccess.unchecked(e);
+        }
+    }
+
+    /** Under the loop lock. */
+    @Nullable
+    BriefCall maybeOf(Ref ref, byte[] request) {
+        if (!Messages.isOrdinary(request)) {
+            return null;
+        }
+        long id = Messages.idOf(request);
+        byte[] name = ref.bytes();
+        Entry first = entries.get(id);
+        for (Entry entry = first; entry != null; entry = entry.next) {
+            byte[] prefix = entry.type.prefix;
+            if (name.length >= prefix.length && RawMemory.matches(name, 0, prefix)) {
+                return entry.needsThread ? null : entry;
+            }
+        }
+        SharedType type = catalog.maybeKnown(ref);
+        Operation operation = type == null ? null : type.operation(id);
+        if (type != null && operation != null && !type.lendsValues(operation, id)) {
+            entries.put(id, new Entry(this, type, operation, first));
+        }
+        return null;
+    }
+
+    private void run(Entry entry, Attempt attempt) throws Throwable {
+        Frame frame = attempt.frame;
+        if (!frame.hasBody() && !load(entry, attempt)) {
+            return;
+        }
+        Identity identity = Identity.require(frame.body());
+        Operation operation = entry.operation;
+        Admission.calling(identity, operation, false);
+        @Nullable Object[] arguments = messages.arguments(attempt.request);
+        if (!identity.isPlain()) {
+            return;
+        }
+        identity.entered(frame);
+        frame.setCode(operation);
+        frame.offerPath(FramePath.FIRST_PATH, operation.key);
+        if (operation.isSynchronized) {
+            attempt.enter();
+        }
+        Object result = operation.run(frame, arguments);
+        if (frame.isUnwinding()) {
+            departures.end(attempt);
+        } else {
+            attempt.returned(messages.returned(result, operation.resultName));
+        }
+        if (operation.isSynchronized) {
+            attempt.exit();
+        }
+        identity.left();
+        if (!identity.isPlain() || (entry.type.hasTransients() && identity.retention() != Retention.NOT_AT_ALL)) {
+            throw attempt.giveUp();
+        }
+    }
+
+    private boolean load(Entry entry, Attempt attempt) {
+        if (entry.type.maybeAdmission() == null) {
+            entry.needsThread = true;
+            return false;
+        }
+        return bodies.maybeLoadAhead(entry.type, attempt.ref, attempt.state, attempt.frame::bind) != null;
+    }
+}

@@ -136,3 +136,8 @@ So an overloaded node's useful work falls towards zero. Why is not known: we too
 [earlier runs](scale.md#the-first-fault-overloaded-every-machine) saw the like. This is the first thing to reproduce, on one machine, with one node held to a fraction of a core.
 
 One `weft prepare` of 222 failed, and one had not ended after 4 minutes. Two ran at once on each machine. We kept no output of either.
+
+## 960 nodes with leases of their own
+
+The question, which stub members cannot answer as they have no peers: do 960 real nodes start with no eviction, and carry the peak through a silent machine, a kill every 8 s,
+the leader's kill, a pause of all controllers and the loss of every lease? What fails first is to be mended, and the run repeated.

@@ -141,3 +141,38 @@ One `weft prepare` of 222 failed, and one had not ended after 4 minutes. Two ran
 
 The question, which stub members cannot answer as they have no peers: do 960 real nodes start with no eviction, and carry the peak through a silent machine, a kill every 8 s,
 the leader's kill, a pause of all controllers and the loss of every lease? What fails first is to be mended, and the run repeated.
+
+### The first run: no collapse, but eight running nodes were evicted
+
+The build was cb01eca6, with 420,000 objects, on 240 machines of 2 cores. The floor did not run on them. A mistake in the script left the load only 18 s to warm up.
+Rows are medians of the eight clients' 5 s samples. Every counter was right.
+
+| from second | | plans a second | typical, ms | slowest 1% | plans that failed |
+| --- | --- | --- | --- | --- | --- |
+| 0 | no fault, but cold | 7,370 to 7,940 | 102 to 138 | 2,200 to 9,400 | **1,004** |
+| 30 | a machine falls silent | 7,670 to 7,790 | 81 to 102 | 4,300, falling to 450 | 1,256 |
+| 65 | four kills, 8 s apart | 7,350 to 8,040 | 67 to 88 | 380 to 1,800 | 501 |
+| 120 | the leader's kill | 7,680 to 7,760 | 63 to 78 | 400 to 480 | 0 |
+| 150 | all controllers pause for 5 s | 7,200 to 8,300 | 1,640 for 5 s | about 3,500 for 20 s | 262 |
+| 180 | every node stops for 7 s | none; full by second 205 | 93 by then | over 4,000 until second 215 | 58,427 |
+| 215 | no fault | 7,590 to 7,880 | **65** | **285** | 0 |
+
+| phase, s | half of the machines | 90% | the last |
+| --- | --- | --- | --- |
+| joining a new cluster, with no eviction | 17 | 22 | 32 |
+
+| of a machine's 2 cores, in 40 quiet seconds | median | 90% | the most |
+| --- | --- | --- | --- |
+| computing: the carriers' own code | 0.17 | 0.22 | 0.30 |
+| computing: the collector and the compiler | 0.04 | | |
+| sending: the tunnel and its kernel threads | 0.38 | 0.46 | 0.62 |
+| sending: the carriers in the kernel | 0.06 | 0.09 | 0.10 |
+| disk: the log's threads in the kernel, and idle with a disk busy | 0.08 | | |
+| withheld by the host | 0.21 | 0.81 | 1.40 |
+| idle, waiting for messages | 0.98 | 1.28 | 1.43 |
+| *beside those:* carriers that are ready, and wait for a core | 0.21 | 0.68 | 1.34 |
+
+A plan took 22 ms of the machines' CPU, and 53 packets. The leader sent 0.1 to 1.6 MB/s, and 10.7 for 5 s after the stop of all nodes. Its main loop was at most 37% busy.
+
+**The last were last because hosts withheld their cores.** Four nodes on two such machines were evicted as frozen for most of the time, and joined again 2 s later on the same machines. So that cured nothing, and failed a thousand plans.
+Four more were evicted because they woke from the common stop a second after the others. `weft prepare` took over two minutes on five machines.

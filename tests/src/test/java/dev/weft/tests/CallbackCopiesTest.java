@@ -1,6 +1,7 @@
 package dev.weft.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.RefusedError;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A change to a callback's copy must reach the original or be refused, and a refusal must cost no other write. */
@@ -74,6 +76,38 @@ class CallbackCopiesTest {
             waiting.clear();
         }
 
+        synchronized void offerAndThen(String way, Consumer<Booking> action, Runnable next) {
+            waiting.add(new Booking());
+            switch (way) {
+                case "in a task" -> {
+                    CompletableFuture.runAsync(() -> {
+                                action.accept(waiting.getLast());
+                                next.run();
+                            })
+                            .join();
+                    return;
+                }
+                case "in a stream" -> {
+                    Thread caller = Thread.currentThread();
+                    CompletableFuture<Void> offered = new CompletableFuture<>();
+                    AtomicInteger workers = new AtomicInteger();
+                    IntStream.range(0, 2).parallel().forEach(_ -> {
+                        if (Thread.currentThread() == caller) {
+                            offered.join();
+                        } else if (workers.getAndIncrement() == 0) {
+                            action.accept(waiting.getLast());
+                            offered.complete(null);
+                        }
+                    });
+                }
+                default -> action.accept(waiting.getLast());
+            }
+            next.run();
+            if (way.equals("and drained")) {
+                waiting.clear();
+            }
+        }
+
         synchronized String lastCarrier() {
             return waiting.getLast().carrier;
         }
@@ -96,6 +130,7 @@ class CallbackCopiesTest {
         private final List<Booking> own = new ArrayList<>();
         private int calls;
         private final transient CompletableFuture<Void> gate = new CompletableFuture<>();
+        private transient CompletableFuture<Void> begins;
         private transient CompletableFuture<Void> lateTask;
         private final transient Queue<Booking> pending = new ArrayDeque<>();
 
@@ -193,6 +228,43 @@ class CallbackCopiesTest {
                 return e.getCause().getClass().getSimpleName();
             }
             return dock.carrier();
+        }
+
+        /** The task has ended before the dock's call does. */
+        void signByAnEarlyTask(Dock dock, String way) {
+            Consumer<Booking> giver = booking -> {
+                CompletableFuture<Void> begun = new CompletableFuture<>();
+                begins = begun;
+                lateTask = CompletableFuture.runAsync(() -> {
+                    begun.join();
+                    booking.carrier = "Kestrel";
+                });
+            };
+            dock.offerAndThen(way, giver, this::awaitTheTask);
+        }
+
+        void awaitTheTask() {
+            begins.complete(null);
+            lateTask.join();
+        }
+
+        String countByALateTask(Dock dock) {
+            List<String> carriers = new ArrayList<>();
+            dock.withBooking(booking -> lateTask = gate.thenRunAsync(() -> carriers.add(booking.carrier)));
+            gate.complete(null);
+            try {
+                lateTask.join();
+            } catch (CompletionException e) {
+                return e.getCause().getClass().getSimpleName();
+            }
+            return carriers.toString();
+        }
+
+        String readByALateTask(Dock dock) {
+            dock.withBooking(booking -> lateTask = gate.thenRunAsync(() -> own.add(booking)));
+            gate.complete(null);
+            lateTask.join();
+            return takeOutAndSign();
         }
 
         synchronized void drainIntoAQueue(Dock dock) {
@@ -392,7 +464,6 @@ class CallbackCopiesTest {
     }
 
     @Test
-    @KnownBug(value = "kept-argument", failsWith = "\\[the dock's booking].*\"nobody\"")
     void aChangeToAnArgumentThatAStaticHasKeptIsNotLost() {
         assertThat(carrier().signWhatAStaticHas(dock()))
                 .as("the dock's booking")
@@ -400,17 +471,38 @@ class CallbackCopiesTest {
     }
 
     @Test
-    @KnownBug(value = "kept-argument", failsWith = "\\[the dock's booking].*\"nobody\"")
     void norIsATasksAfterTheCallbackHasEnded() {
         assertThat(carrier().signByALateTask(dock())).as("the dock's booking").isIn("Kestrel", "RefusedError");
     }
 
     @Test
-    @KnownBug(value = "kept-argument", failsWith = "\\[the dock's booking].*\"nobody\"")
     void norOneToAPartThatALoopHasJustAdded() {
         assertThat(carrier().signALeftover(dock(), "in a loop"))
                 .as("the dock's booking")
                 .isIn("Kestrel", "refused");
+    }
+
+    @Test
+    void norOneToACapturedValue() {
+        assertThat(carrier().countByALateTask(dock())).isIn("[nobody]", "RefusedError");
+    }
+
+    @Test
+    void aChangeBeforeTheEndOfTheLendersCallFailsThat() {
+        for (String way : List.of("in the call", "in a task", "in a stream")) {
+            assertThatThrownBy(() -> carrier().signByAnEarlyTask(dock(), way), way)
+                    .hasMessageContainingAll("Booking", "only a copy");
+        }
+    }
+
+    @Test
+    void unlessTheLenderThenGivesTheOriginalUp() {
+        assertThatNoException().isThrownBy(() -> carrier().signByAnEarlyTask(dock(), "and drained"));
+    }
+
+    @Test
+    void aTaskMayTakeItsCopyIntoTheStateLater() {
+        assertThat(carrier().readByALateTask(dock())).isEqualTo("Kestrel");
     }
 
     @Test

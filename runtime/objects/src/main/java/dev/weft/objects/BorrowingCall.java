@@ -1,6 +1,6 @@
 package dev.weft.objects;
 
-import dev.weft.model.Ref;
+import dev.weft.objects.shared.Operation;
 import dev.weft.objects.shared.ScratchCopy;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.jvm.ClassInits;
@@ -13,11 +13,12 @@ import dev.weft.values.lending.LockWatch;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One call that has borrowed values, while it runs. Its changes are stored before it lets another thread go on, since that thread
- * may read the originals. And after it has called its lender, its copies get the changes that the originals have.
+ * may read the originals. And after a call that has led back to its lender, its copies get the changes that the originals have.
  *
  * <p>Where either cannot be done, the loan goes on as it was, and its end stores the changes or refuses them.
  */
@@ -40,7 +41,10 @@ public final class BorrowingCall implements AutoCloseable {
     /** Null if the lender takes no requests. */
     private @Nullable LoanAddress lender;
 
-    /** False once the lender has said that nothing of its state is in the loan. */
+    /** Whether the lender has said, since the last fetch, that the thread has come back to it. */
+    private boolean isStale;
+
+    /** False once the lender could not send its changes. */
     private boolean mayFetch = true;
 
     private boolean isExchanging;
@@ -68,6 +72,28 @@ public final class BorrowingCall implements AutoCloseable {
         return call != null && call.frame == call.threads.frame() ? call : null;
     }
 
+    static boolean isRunning() {
+        return maybeRunning() != null;
+    }
+
+    /** Whether the object is a copy that the running call has borrowed. */
+    static boolean hasBorrowed(Object value) {
+        BorrowingCall call = maybeRunning();
+        return call != null && call.borrowed.includes(value);
+    }
+
+    /** The running call's method has ended. Returns what {@link BorrowedValues#findChanges} does. */
+    static boolean end(Operation operation) {
+        BorrowingCall call = Objects.requireNonNull(INNERMOST.get());
+        if (operation.isSynchronized && call.frame.touched() != 0) {
+            call.storeChanges(); // the release may tell another thread before the reply has arrived
+        }
+        if (call.lender != null && (call.frame.isExposed() || call.frame.tasks().gaveTasks())) {
+            KeptArguments.keep(call.borrowed, call.callName);
+        }
+        return call.borrowed.findChanges(call.callName);
+    }
+
     /** Comes before the thread calls another object, releases a lock, or may let another thread go on in some other way. */
     static void signalling() {
         signallingBy(null);
@@ -90,15 +116,18 @@ public final class BorrowingCall implements AutoCloseable {
         }
     }
 
-    /** The running call, if it must {@linkplain #fetchChanges fetch changes} after a call of that object. */
-    static @Nullable BorrowingCall maybeLentBy(Ref target) {
+    /** The running call, if it may have to {@linkplain #fetchChanges fetch changes} after a call. */
+    static @Nullable BorrowingCall maybeFetching() {
         BorrowingCall call = maybeRunning();
-        return call != null
-                        && call.mayFetch
-                        && call.lender != null
-                        && call.lender.place().equals(target)
-                ? call
-                : null;
+        return call != null && call.mayFetch && call.lender != null && call.lender.isObject() ? call : null;
+    }
+
+    /** Serves {@link LoanAddress#REENTERED}. */
+    static byte[] noteReentry(LoanAddress lender) {
+        for (BorrowingCall call = INNERMOST.get(); call != null; call = call.outer) {
+            call.isStale |= lender.equals(call.lender);
+        }
+        return Messages.done();
     }
 
     private void storeChanges() {
@@ -120,9 +149,10 @@ public final class BorrowingCall implements AutoCloseable {
     /** A copy with a change that is not stored would conflict, and the end of the loan reports that. */
     void fetchChanges() {
         LoanAddress address = lender;
-        if (address == null || !borrowed.isInStep() || !begins()) {
+        if (address == null || !isStale || !borrowed.isInStep() || !begins()) {
             return;
         }
+        isStale = false;
         try {
             byte[] reply = address.send(threads, address.request(LoanAddress.FETCH));
             mayFetch = reply.length > 0 && !Messages.isNoSuchOperation(reply);

@@ -38,6 +38,9 @@ final class LendingCall implements LentValues.Lender {
     /** The body that the thread calls from, if any. */
     private final @Nullable Identity lender;
 
+    /** Null if the borrower makes no requests. */
+    private final @Nullable LoanAddress address;
+
     private @Nullable LendingCall outer;
     private int depth;
 
@@ -63,6 +66,7 @@ final class LendingCall implements LentValues.Lender {
         this.frame = threads.frame();
         this.running = frame;
         this.lender = frame == null ? null : Identity.of(frame.maybeBody());
+        this.address = maybeNextAddress(threads);
     }
 
     /** The calling thread begins a call in a body that {@link Identity#hasLent}. */
@@ -70,28 +74,46 @@ final class LendingCall implements LentValues.Lender {
         for (LendingCall call = INNERMOST.get(); call != null; call = call.outer) {
             if (call.lender == body && call.partsAtReentry == null) {
                 call.partsAtReentry = PartPaths.partsAmong(body, call.lent.changeable());
+                if (call.address != null && call.hasParts()) {
+                    var _ = call.threads.callExisting(
+                            call.target.ref,
+                            call.address.request(LoanAddress.REENTERED).toBytes());
+                }
             }
         }
     }
 
-    /** The address of the next loan that the thread makes. Null in an object that no call may enter yet, or that no call finds. */
+    /**
+     * The address of the next loan that the thread makes. Null in an object that no call may enter yet, or that no call finds, and if
+     * no other code can see the originals before the call ends.
+     */
     static @Nullable LoanAddress maybeNextAddress(Threads threads) {
         Frame frame = threads.frame();
-        if (frame != null && (frame.segment == null || frame.resident.maker() != null || frame.isInDeletedBody())) {
+        if (frame != null
+                && (frame.segment == null
+                        || frame.resident.maker() != null
+                        || frame.isInDeletedBody()
+                        || hasOnlyItsOwnValues(frame))) {
             return null;
         }
         Ref place = frame != null ? frame.ref() : threads.isOutside() ? threads.maybeMember() : null;
         return place == null ? null : new LoanAddress(place, frame != null, depthAbove(INNERMOST.get()));
     }
 
+    /** Whether the call has had no way to get a changeable value from other code, or to give one away. Its arguments are copies. */
+    private static boolean hasOnlyItsOwnValues(Frame frame) {
+        return frame.isOrdinary()
+                && !frame.isExposed()
+                && (frame.held() | frame.readOnly) == 0
+                && !BorrowingCall.isRunning();
+    }
+
     private static int depthAbove(@Nullable LendingCall call) {
         return call == null ? 0 : call.depth + 1;
     }
 
-    /** Serves what follows the ID in a request to a {@link LoanAddress}. The visit is the thread's new frame in the lender's object. */
-    static byte[] serve(@Nullable Frame visit, In request) {
-        int kind = request.u8();
-        int depth = request.count();
+    /** Serves a borrower's request. The visit is the thread's new frame in the lender's object. */
+    static byte[] serve(@Nullable Frame visit, int kind, int depth, In request) {
         LendingCall call = INNERMOST.get();
         while (call != null && call.depth != depth) {
             call = call.outer;
@@ -200,6 +222,11 @@ final class LendingCall implements LentValues.Lender {
         hasCollected = true;
         CollectedCopies.mark(
                 copies, hasTravelled, frame, lent.guardsResult() ? resultOf(operation) : collectedIn(operation));
+    }
+
+    @Override
+    public void kept(long name, List<Object> originals) {
+        KeptArguments.lent(threads, target.ref, name, originals);
     }
 
     /** Whether the reply has brought copies of the callee's parts. */

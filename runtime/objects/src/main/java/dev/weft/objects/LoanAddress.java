@@ -2,18 +2,20 @@ package dev.weft.objects;
 
 import dev.weft.model.Ref;
 import dev.weft.thread.api.Threads;
+import dev.weft.thread.state.Frame;
 import dev.weft.values.bytecode.Fingerprints;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Where a {@link BorrowingCall} reaches its {@link LendingCall} before it ends.
+ * Names a loan, for the requests between its {@link BorrowingCall} and its {@link LendingCall}.
  *
  * @param place the lender's object, or its member if it is in no object
  * @param depth how many other loans of the thread are under way on that member
  */
 record LoanAddress(Ref place, boolean isObject, int depth) {
-    /** The ID of such a request. Its kind follows, then the depth, and then any changes. */
+    /** The ID of such a request. Its kind follows, then the address, and then any changes. */
     static final long ID = Fingerprints.hash("<loan>");
 
     /** It brings the borrower's changes so far. */
@@ -21,6 +23,12 @@ record LoanAddress(Ref place, boolean isObject, int depth) {
 
     /** It asks for the changes to the originals. */
     static final byte FETCH = 2;
+
+    /** It tells the borrower that the thread has come back into the lender's object. */
+    static final byte REENTERED = 3;
+
+    /** It has no address, and is for {@link KeptArguments}. */
+    static final byte SETTLE = 4;
 
     static LoanAddress read(In in) {
         return new LoanAddress(Ref.read(in), in.bool(), in.count());
@@ -32,11 +40,23 @@ record LoanAddress(Ref place, boolean isObject, int depth) {
     }
 
     Out request(byte kind) {
-        return new Out().i64(ID).u8(kind).varint(depth);
+        Out out = new Out().i64(ID).u8(kind);
+        write(out);
+        return out;
     }
 
-    /** The reply is empty if the lender's object has been deleted. */
+    /** Sends it to the lender. The reply is empty if that one's object has been deleted. */
     byte[] send(Threads threads, Out request) {
         return isObject ? threads.callExisting(place, request.toBytes()) : threads.callBack(place, request.toBytes());
+    }
+
+    /** Serves what follows the ID. The visit is the thread's new frame, if the request is for an object. */
+    static byte[] serve(@Nullable Frame visit, In request) {
+        int kind = request.u8();
+        return switch (kind) {
+            case SETTLE -> KeptArguments.serve(request);
+            case REENTERED -> BorrowingCall.noteReentry(read(request));
+            default -> LendingCall.serve(visit, kind, read(request).depth, request);
+        };
     }
 }

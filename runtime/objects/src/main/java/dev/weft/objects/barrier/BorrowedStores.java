@@ -26,9 +26,13 @@ public final class BorrowedStores implements StoreWatch {
         /** For a node or a table inside one of the JDK's collections, that collection's mark. Otherwise this one. */
         final Mark whole;
 
-        final BorrowedStores watch;
+        /** A part of the borrower may join one loan after another. */
+        volatile BorrowedStores watch;
 
         volatile boolean isStored;
+
+        /** Whether it has been stored into since its loan's last comparison began. */
+        volatile boolean isLate;
 
         /** Null unless the copy is an ordinary argument too, and only that callee has stored into it so far. */
         volatile @Nullable Callee callee;
@@ -47,8 +51,12 @@ public final class BorrowedStores implements StoreWatch {
             if (!isStored) {
                 isStored = true;
             }
-            if (!watch.hasNewStores) {
-                watch.hasNewStores = true;
+            BorrowedStores loan = watch;
+            if (!loan.hasNewStores) {
+                loan.hasNewStores = true;
+            }
+            if (loan.hasEnded && !isLate) {
+                isLate = true;
             }
         }
     }
@@ -60,7 +68,11 @@ public final class BorrowedStores implements StoreWatch {
         }
     }
 
+    /** Whether any copy may have outlasted its loan. */
+    private static volatile boolean anyKept;
+
     private volatile boolean hasNewStores;
+    private volatile boolean hasEnded;
 
     /** See {@link StoreWatch.Source}. */
     public BorrowedStores(List<Object> copies, List<Object> arguments, List<Object> callbacks) {
@@ -104,6 +116,18 @@ public final class BorrowedStores implements StoreWatch {
     }
 
     @Override
+    public void end() {
+        anyKept = true;
+        hasEnded = true;
+    }
+
+    /** Whether the copy has been stored into since the {@link #end} of its loan. */
+    public static boolean isChangedLate(Object copy) {
+        Mark mark = MARKS.get(copy);
+        return mark != null && mark.isLate;
+    }
+
+    @Override
     public boolean isStoredInto(Object copy) {
         Mark mark = MARKS.get(copy);
         return mark != null && mark.isStored;
@@ -137,7 +161,7 @@ public final class BorrowedStores implements StoreWatch {
 
     private void mark(Object copy, @Nullable Mark whole) {
         PartType.of(copy).claiming();
-        var _ = MARKS.add(copy, new Mark(copy, whole, this));
+        MARKS.add(copy, new Mark(copy, whole, this)).watch = this;
     }
 
     /** The object has been lent, and a callback has stored into its copy. It may be a borrowed copy itself. */
@@ -151,7 +175,7 @@ public final class BorrowedStores implements StoreWatch {
 
     /** Comes with each store into the target, which may be a view of a copy. */
     static void storing(Object target) {
-        if (LockWatch.any()) {
+        if (LockWatch.any() || anyKept) {
             var _ = PartType.behind(target, copy -> {
                 Mark mark = MARKS.get(copy);
                 if (mark != null) {

@@ -37,7 +37,8 @@ public final class ThreadHooks {
     private static void publishing(@Nullable Object via, boolean maySend) {
         boolean isSilent = via != null && (via.getClass() == ArrayList.class || via.getClass() == HashMap.class);
         if (!isSilent) {
-            if (LockWatch.any() && via != null && JdkTypes.isConcurrent(via.getClass())) {
+            if (LockWatch.any()
+                    && (via == null || JdkTypes.isConcurrent(via.getClass()) || TaskSignals.maySignal(via))) {
                 BorrowingCall.signallingBy(via);
             }
             TaskSignals.publishing(via, maySend);

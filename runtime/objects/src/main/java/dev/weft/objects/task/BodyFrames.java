@@ -16,11 +16,19 @@ import dev.weft.thread.state.StreamStep;
 import dev.weft.thread.state.TaskGroup;
 import dev.weft.thread.state.TaskWaiters;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Enters and leaves a frame on a body that the calling thread has in hand, as a task or an inner object of that body does. */
 public final class BodyFrames {
+    private static volatile Consumer<Frame> lastStep = _ -> {};
+
     private BodyFrames() {}
+
+    /** The package of calls says here what ends such a frame in a body that has lent values. */
+    public static void beforeLeaving(Consumer<Frame> step) {
+        lastStep = step;
+    }
 
     /** Puts the thread into a frame on the target's own body, where nothing is copied. Null if that is not live. */
     public static @Nullable Frame enter(Threads threads, Identity target) {
@@ -73,6 +81,9 @@ public final class BodyFrames {
     public static void leave(Threads threads, Identity target, Frame visit) {
         try {
             Deletion.refuseLateChanges(visit);
+            if (target.hasLent()) {
+                lastStep.accept(visit);
+            }
         } finally {
             SemaphorePermits.settle(visit);
             target.left();

@@ -69,6 +69,11 @@ public final class TaskSignals {
         }
     }
 
+    /** Whether a call on it may tell another thread or the outside anything. */
+    public static boolean maySignal(Object via) {
+        return SIGNALS.get(via.getClass());
+    }
+
     /** Before the thread signals by a call on that object, or in a way that is not known. */
     public static void publishing(@Nullable Object via, boolean maySend) {
         if (FrameMemo.isInNoFrame()) {

@@ -68,6 +68,12 @@ public final class BorrowedValues {
 
     private boolean hasGivenBack;
 
+    /** Whether these are the originals, whose changes go to the borrower. No other thread relies on a lock of its copies. */
+    private boolean isLenders;
+
+    /** The name under which the copies wait for the lender's word, or 0 if none may outlast the call. */
+    private long keptAs;
+
     /** False once a change has been found that only the end of the loan can give back or refuse. */
     private boolean canExchange = true;
 
@@ -81,6 +87,7 @@ public final class BorrowedValues {
         this.shadow = shadow;
         this.received = numbered;
         this.values = TypeCodec.NO_PARTS;
+        this.isLenders = true;
     }
 
     public BorrowedValues(GraphCodec graphs, CodecRegistry codecs, In in) {
@@ -104,6 +111,8 @@ public final class BorrowedValues {
             }
         }
         shadow = new Shadow(graphs, codecs, lent.items());
+        // Two versions of a class number their objects alike only in the request.
+        canExchange = withDefaults.size() == 0;
         received.forEach(LockWatch::prepare);
     }
 
@@ -144,9 +153,9 @@ public final class BorrowedValues {
 
     // Exchanges
 
-    /** Where the lender takes requests, if it does. Two versions of a class number their objects alike only in the request. */
+    /** Where the lender takes requests, if it does. Ask only once. */
     public @Nullable In maybeAddress() {
-        return withDefaults.size() == 0 && stores != null ? address : null;
+        return stores != null ? address : null;
     }
 
     Shadow shadow() {
@@ -158,8 +167,9 @@ public final class BorrowedValues {
         return shadow.size() + received.size();
     }
 
+    /** Whether it stands for one of the lender's objects. */
     public boolean includes(Object copy) {
-        return shadow.maybeEntry(copy) != null;
+        return shadow.maybeEntry(copy) != null && attached.find(copy) < 0;
     }
 
     public boolean mayHaveNewChanges() {
@@ -190,16 +200,11 @@ public final class BorrowedValues {
         try {
             // This comes first, so that a task's change in between shows as one later.
             Shadow next = shadow.renewed();
-            if (!findChanges(callName)) {
+            if (!compare(callName)) {
                 return null;
             }
             Written written = write(out, null, callName);
-            IdentityIndex numbered = new IdentityIndex();
-            received.forEach(numbered::numberOrAdd);
-            // An ordinary argument that joined the loan would be both lent and not.
-            canExchange = !written.hasCollected
-                    && written.objects()
-                            .allMatch(one -> canJoin(one) && (changed.find(one) >= 0 || numbered.find(one) < 0));
+            canExchange = written.objects().allMatch(this::canJoin);
             return canExchange ? () -> exchanged(next, written) : null;
         } catch (RefusedError | ConcurrentModificationException _) {
             canExchange = false;
@@ -213,7 +218,8 @@ public final class BorrowedValues {
         if (object instanceof OpaqueValue || codec.forValue(object) != codec) {
             return false;
         }
-        return changed.find(object) >= 0
+        return isLenders
+                || changed.find(object) >= 0
                 || isPlainAtomic(object)
                 || (!codec.is(TypeCodec.HOOKED | TypeCodec.RESOLVES | TypeCodec.INNER)
                         && codec.is(TypeCodec.IMMUTABLE | TypeCodec.REFILLABLE)
@@ -230,6 +236,11 @@ public final class BorrowedValues {
         int known = received.size();
         LentValues.addNew(received, written.numbered, written.secondNumbers);
         received.subList(known, received.size()).forEach(attached::numberOrAdd);
+        for (int i = 0; i < known; i++) {
+            if (shadow.maybeEntry(received.get(i)) == null && attached.find(received.get(i)) >= 0) {
+                received.set(i, new Object()); // an ordinary argument that has joined goes by its new number
+            }
+        }
         shadow = next;
         hasGivenBack = true;
         settle();
@@ -261,8 +272,38 @@ public final class BorrowedValues {
 
     // The end of the loan
 
-    /** Returns whether the call has stored into any, and refuses a change that cannot go back. */
+    /**
+     * The changeable copies that the call has got as its arguments, by their numbers, with nulls for all other objects. The reply will
+     * say that they may be kept under this name. From now on, a store into one counts as late.
+     */
+    public List<@Nullable Object> keepArguments(long name) {
+        List<@Nullable Object> arguments = new ArrayList<>(received);
+        IdentityIndex wanted = new IdentityIndex();
+        IdentityIndex ofCallbacks = new IdentityIndex();
+        for (Entry entry : shadow.entries()) {
+            Entry holder = entry.holder();
+            if (entry.codec().is(TypeCodec.INNER) || (holder != null && ofCallbacks.find(holder.object()) >= 0)) {
+                ofCallbacks.numberOrAdd(entry.object());
+            } else if (!entry.codec().is(TypeCodec.IMMUTABLE) && attached.find(entry.object()) < 0) {
+                wanted.numberOrAdd(entry.object());
+            }
+        }
+        if (wanted.size() == 0 || stores == null) {
+            return List.of();
+        }
+        keptAs = name;
+        stores.end();
+        arguments.replaceAll(one -> one != null && wanted.find(one) >= 0 ? one : null);
+        return arguments;
+    }
+
+    /** Returns whether the reply has more to tell than the outcome, and refuses a change that cannot go back. */
     public boolean findChanges(String callName) {
+        return compare(callName) || attached.size() > 0 || keptAs != 0;
+    }
+
+    /** Whether the call has stored into any copy since the last exchange. */
+    private boolean compare(String callName) {
         if (failure != null) {
             throw JdkAccess.unchecked(failure);
         }
@@ -312,7 +353,7 @@ public final class BorrowedValues {
                     .filter(holder -> withDefaults.find(holder.object()) >= 0)
                     .forEach(due::add);
         }
-        Map<Object, String> guarded = Guards.reasons(shadow, codecs, attached);
+        Map<Object, String> guarded = Guards.reasons(shadow, codecs, attached, !isLenders);
         for (Entry entry : due) {
             refuseIf(maybeObstacle(entry, guarded), entry, callName);
             changed.numberOrAdd(entry.object());
@@ -339,7 +380,7 @@ public final class BorrowedValues {
                 ? holder.object().getClass()
                 : type;
         boolean isOwnAtomic = isPlainAtomic(entry.object()) && attached.find(entry.object()) >= 0;
-        if (JdkTypes.isConcurrent(guard) && !(entry.object() instanceof Iterator) && !isOwnAtomic) {
+        if (JdkTypes.isConcurrent(guard) && !(entry.object() instanceof Iterator) && !isOwnAtomic && !isLenders) {
             return "other threads may be using a " + guard.getTypeName() + " at the same time";
         }
         if (guarded.containsKey(entry.object())) {
@@ -366,11 +407,29 @@ public final class BorrowedValues {
 
     /** Writes the outcome and the objects that {@link #findChanges} found. All other lent objects go by their numbers. */
     public void giveBack(Out out, @Nullable Object outcome, String what) {
-        var _ = write(out, outcome, what);
+        Written written = write(out, outcome, what);
+        IdentityIndex inReply = new IdentityIndex();
+        written.objects().forEach(inReply::numberOrAdd);
+        List<Object> suspects = new ArrayList<>(attached.items());
+        if (outcome != null && notes().guardsResult()) {
+            inReply.items().stream().filter(one -> changed.find(one) < 0).forEach(suspects::add);
+        } else if (changed.size() > 0) {
+            suspects.addAll(attachedAmong(inReply));
+        }
+        List<Object> collected = stores == null || suspects.isEmpty() ? List.of() : stores.stayingBehind(suspects);
+        out.varint(collected.size());
+        if (!collected.isEmpty()) {
+            IdentityIndex known = new IdentityIndex();
+            received.forEach(one -> known.numberOrAdd(known.find(one) < 0 ? one : new Object()));
+            for (Object part : collected) {
+                out.varint(attached.find(part) >= 0 ? known.find(part) : (long) received.size() + inReply.find(part));
+            }
+        }
+        out.i64(keptAs);
     }
 
     /** @param numbered all objects of the loan and of the reply, from {@code first} on */
-    private record Written(List<Object> numbered, int first, BitSet secondNumbers, boolean hasCollected) {
+    private record Written(List<Object> numbered, int first, BitSet secondNumbers) {
         Stream<Object> objects() {
             return numbered.stream().skip(first);
         }
@@ -407,15 +466,9 @@ public final class BorrowedValues {
             sharedLocks.forEach(out::i64);
         }
         out.raw(graph.array(), 0, graph.size());
+        out.varint(rewritten.size());
         rewritten.forEach(number -> out.varint(number));
-        List<Object> suspects = outcome != null && notes().guardsResult()
-                ? numbersInReply.items().stream()
-                        .filter(one -> changed.find(one) < 0)
-                        .toList()
-                : changed.size() == 0 ? List.of() : attachedAmong(numbersInReply);
-        List<Object> collected = stores == null || suspects.isEmpty() ? List.of() : stores.stayingBehind(suspects);
-        collected.forEach(part -> out.varint((long) received.size() + numbersInReply.find(part)));
-        return new Written(written, received.size(), secondNumbers, !collected.isEmpty());
+        return new Written(written, received.size(), secondNumbers);
     }
 
     /** The new objects that the changed ones lead to. What only the outcome has is a result, and so a copy as any is. */

@@ -35,13 +35,13 @@ final class Guards {
     private Guards() {}
 
     /** For each such holder, and each object beneath it, why it may not change. What the borrower has made itself guards nothing. */
-    static Map<Object, String> reasons(Shadow shadow, CodecRegistry codecs, IdentityIndex own) {
+    static Map<Object, String> reasons(Shadow shadow, CodecRegistry codecs, IdentityIndex own, boolean locksCount) {
         IdentityHashMap<Object, String> reasons = new IdentityHashMap<>();
         ArrayDeque<Entry> open = new ArrayDeque<>();
         for (Entry holder : shadow.entries()) {
             String reason = reasons.containsKey(holder.object()) || own.find(holder.object()) >= 0
                     ? null
-                    : maybeReason(holder, codecs);
+                    : maybeReason(holder, codecs, locksCount);
             if (reason == null) {
                 continue;
             }
@@ -58,12 +58,12 @@ final class Guards {
         return reasons;
     }
 
-    private static @Nullable String maybeReason(Entry entry, CodecRegistry codecs) {
+    private static @Nullable String maybeReason(Entry entry, CodecRegistry codecs, boolean locksCount) {
         Class<?> type = entry.object().getClass();
         if (codecs.of(type) instanceof ObjectCodec codec && codec.dropsFields() && !isKotlinReference(type)) {
             return type.getTypeName() + " has transient fields, which would not follow it";
         }
-        return SYNCHRONIZES.get(type) || LockWatch.includes(entry.object()) || hasALock(entry)
+        return locksCount && (SYNCHRONIZES.get(type) || LockWatch.includes(entry.object()) || hasALock(entry))
                 ? "a lock guards the " + type.getTypeName() + ", and that of a copy excludes nobody"
                 : null;
     }

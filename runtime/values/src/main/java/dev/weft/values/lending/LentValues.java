@@ -33,13 +33,14 @@ import org.jspecify.annotations.Nullable;
  * the objects from which all lent ones are reached. The reply has the count of its
  * objects, the count of the changed ones, each one's numbers in the request and in the reply, the count and the names of
  * the shared monitors that the callback has taken, and a graph. That graph's numbers
- * go on from the request's, and its roots are the outcome and the changed objects. The reply ends with the
- * numbers of the objects that the callback has stored into and left as they were, and those of the new objects that are
- * collected copies: the callback has put them into a lent value, and their originals stay behind.
+ * go on from the request's, and its roots are the outcome and the changed objects. Then come the count and the
+ * numbers of the objects that the callback has stored into and left as they were, and those of the objects that are
+ * collected copies: the callback has put them into a lent value, and their originals stay behind. The reply ends with the name
+ * under which the borrower may have kept its arguments, or 0.
  *
  * <p>{@link CallNotes} may follow the lent objects' numbers. They are counted from one above the count of objects.
  * The request may then end with the count of its objects, and an address. The borrower can then <em>exchange</em> changes
- * in either direction while the call runs. They have the form of a reply, and its new objects join the loan under the next numbers.
+ * in either direction while the call runs. They have the form of a reply up to its collected copies, and their new objects join the loan under the next numbers.
  */
 public final class LentValues {
     /** What the layer that keeps shared objects has to say and do when originals change. */
@@ -70,6 +71,9 @@ public final class LentValues {
 
         /** These collected copies have come back. The test tells all the objects of the request and the reply. */
         default void collected(List<Object> copies, Predicate<Object> hasTravelled) {}
+
+        /** The borrower's copies of these objects may outlast the call. It knows them by this name, and by their places here. */
+        default void kept(long name, List<Object> originals) {}
     }
 
     /** Why a kept callback may not make a change, and what to do instead. */
@@ -262,14 +266,16 @@ public final class LentValues {
         }
         GraphCodec.Numbered copies = graphs.readAfter(sent, opaque, null, in);
         @Nullable Object[] roots = copies.values();
+        for (int left = in.count(); left > 0; left--) {
+            requireAsLent(sent.get(in.count()), lender);
+        }
         List<Integer> collected = new ArrayList<>();
-        while (in.remaining() > 0) {
-            int number = in.count();
-            if (number < sent.size()) {
-                requireAsLent(sent.get(number), lender);
-            } else {
-                collected.add(number);
-            }
+        for (int left = goesOn ? 0 : in.count(); left > 0; left--) {
+            collected.add(in.count());
+        }
+        long keptAs = goesOn ? 0 : in.i64();
+        if (keptAs != 0) {
+            lender.kept(keptAs, sent);
         }
         if (changed.isEmpty()) {
             reportCollected(collected, copies.table().objects(), lender);

@@ -23,6 +23,9 @@ public interface StoreWatch {
     /** These copies are as their originals again. Some may be new to the loan. */
     void settled(List<Object> copies);
 
+    /** The last comparison begins, so a store from now on may never reach an original. */
+    void end();
+
     /** Of the new objects that have been stored into copies, those that stay behind as a shared object's parts. */
     List<Object> stayingBehind(List<Object> attached);
 }

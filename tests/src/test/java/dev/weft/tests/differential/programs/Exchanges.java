@@ -2,7 +2,6 @@ package dev.weft.tests.differential.programs;
 
 import dev.weft.Shared;
 import dev.weft.Weft;
-import dev.weft.tests.differential.Differs;
 import dev.weft.tests.differential.Run;
 import dev.weft.tests.harness.KnownBug;
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -94,6 +94,25 @@ public final class Exchanges {
             bay.extra = new ConcurrentHashMap<>();
         }
 
+        synchronized void index() {
+            if (bay.extra instanceof ConcurrentHashMap<?, ?> index) {
+                index.clear();
+            } else {
+                bay.extra = new ConcurrentHashMap<>(Map.of("a", 1));
+            }
+        }
+
+        synchronized String offer(Consumer<Bay> action, Bay given, Relay relay, Carrier caller) {
+            action.accept(bay);
+            action.accept(given);
+            String sights = relay.look(caller);
+            bay.pallets++;
+            given.pallets += 10;
+            sights += relay.look(caller);
+            bay.pallets++;
+            return sights;
+        }
+
         void awaitAndLoad() throws InterruptedException {
             changed.await();
             bay.pallets += 100;
@@ -124,6 +143,10 @@ public final class Exchanges {
 
         String look(Dock dock) {
             return dock.show();
+        }
+
+        String look(Carrier carrier) {
+            return carrier.log().toString();
         }
 
         synchronized int count() {
@@ -226,6 +249,26 @@ public final class Exchanges {
             });
         }
 
+        void readsAfterItsLenderHasChangedAConcurrentMap(Dock dock, Relay relay) {
+            dock.index();
+            dock.with(bay -> {
+                dock.index();
+                log.add(bay.extra.toString());
+            });
+        }
+
+        void readsAnotherThreadsChange(Dock dock, Relay relay) {
+            dock.withUnlocked(bay -> {
+                CompletableFuture.runAsync(dock::load).join();
+                log.add(bay.pallets);
+            });
+        }
+
+        void isSeenWithWhatItHasCollected(Dock dock, Relay relay) {
+            String sights = dock.offer(log::add, new Bay(), relay, this);
+            log.add(sights);
+        }
+
         void changesAfterAnIndirectReentry(Dock dock, Relay relay) {
             dock.with(bay -> {
                 relay.load(dock);
@@ -291,26 +334,35 @@ public final class Exchanges {
         return show(run, Carrier::collectsInALongLoop);
     }
 
-    @KnownBug(value = "callback-reads-a-stale-copy", failsWith = "but was: \"\\[0]100")
     public static Object readsAfterAnIndirectReentry(Run run) {
         return show(run, Carrier::readsAfterAnIndirectReentry);
     }
 
-    @KnownBug(value = "callback-reads-a-stale-copy", failsWith = "but was: \"\\[0]100")
     public static Object readsAfterItsLenderHasAttachedAConcurrentMap(Run run) {
         return show(run, Carrier::readsAfterItsLenderHasAttachedAConcurrentMap);
+    }
+
+    public static Object readsAfterItsLenderHasChangedAConcurrentMap(Run run) {
+        return show(run, Carrier::readsAfterItsLenderHasChangedAConcurrentMap);
+    }
+
+    @KnownBug(value = "callback-reads-a-stale-copy", failsWith = "but was: \"\\[0]100")
+    public static Object readsAnotherThreadsChange(Run run) {
+        return show(run, Carrier::readsAnotherThreadsChange);
+    }
+
+    public static Object isSeenWithWhatItHasCollected(Run run) {
+        return show(run, Carrier::isSeenWithWhatItHasCollected);
     }
 
     public static Object readsAfterItsLenderHasAttachedAnAtomic(Run run) {
         return show(run, Carrier::readsAfterItsLenderHasAttachedAnAtomic);
     }
 
-    @Differs({"IllegalStateException", "Bay.pallets", "entered again", "in a method of that object"})
     public static Object changesAfterAnIndirectReentry(Run run) {
         return show(run, Carrier::changesAfterAnIndirectReentry);
     }
 
-    @Differs({"IllegalStateException", "Bay.pallets", "entered again"})
     public static Object storesTheOldValueAfterAnIndirectReentry(Run run) {
         return show(run, Carrier::storesTheOldValueAfterAnIndirectReentry);
     }

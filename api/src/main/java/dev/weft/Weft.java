@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
@@ -104,6 +105,34 @@ public final class Weft {
     }
 
     /**
+     * Hands the task to the cluster, and returns once it is saved. It then runs on a node, and needs nothing of this process. After a fault
+     * a fresh copy runs again from the top, and its finished {@linkplain #step steps} give their saved results.
+     *
+     * <p>The ID names this submission while it runs and for 24 hours after. A repeat runs nothing and returns the same handle, so repeat
+     * a call that has failed. The handle's {@code cancel} and {@code interrupt} are saved, and prevent any further attempt.
+     *
+     * @param task is saved as state is. Use a record: a lambda or an anonymous class is refused
+     */
+    public static <V> LogicalThread<V> submit(String id, Callable<V> task) {
+        return Backends.current().submit(id, task);
+    }
+
+    /** The submission with this ID, unless there is none or it ended over 24 hours ago. */
+    public static Optional<LogicalThread<?>> submitted(String id) {
+        return Backends.current().submitted(Objects.requireNonNull(id, "id"));
+    }
+
+    /**
+     * In a {@linkplain #submit submitted} task: runs the body, and saves its result or exception. Later attempts get a copy of that, and
+     * run nothing. A step that a fault cuts short runs again, so put a change that must count once in {@link #atomically(String, Action)}.
+     *
+     * @param name differs from those of the task's other steps
+     */
+    public static <V extends @Nullable Object, X extends Exception> V step(String name, Action<V, X> body) throws X {
+        return Backends.current().step(name, Objects.requireNonNull(body, "body"));
+    }
+
+    /**
      * Runs the body as a transaction. It takes the monitor of each shared object that it uses, and keeps it to the end. If the body
      * returns, all its writes are saved together. If it throws, all are undone. After {@link ThreadFailedError} it may be either.
      *
@@ -169,7 +198,7 @@ public final class Weft {
         return Backends.current().currentThread();
     }
 
-    /** The thread with this ID, from any process of the cluster. */
+    /** The thread or the submission with this ID, from any process of the cluster. */
     public static LogicalThread<?> thread(String id) {
         return Backends.current().thread(id);
     }

@@ -49,7 +49,8 @@ public final class Attempts<V> implements Callable<V> {
             try {
                 return outcomeOf(startAttempt(number));
             } catch (ExecutionException e) {
-                if (!(unwrapped(e) instanceof ThreadFailedError failure)) {
+                ThreadFailedError failure = failureIn(e);
+                if (failure == null) {
                     throw SharedClasses.rethrow(Objects.requireNonNull(e.getCause()));
                 }
                 if (cancelled || Thread.interrupted()) {
@@ -65,11 +66,11 @@ public final class Attempts<V> implements Callable<V> {
         }
     }
 
-    /** What a thread or a future threw, however many joins have passed it on. */
-    private static @Nullable Throwable unwrapped(@Nullable Throwable thrown) {
+    /** The failure for which a task that has thrown this is run again, however many joins have passed it on. Null if there is none. */
+    public static @Nullable ThreadFailedError failureIn(@Nullable Throwable thrown) {
         return thrown instanceof ExecutionException || thrown instanceof CompletionException
-                ? unwrapped(thrown.getCause())
-                : thrown;
+                ? failureIn(thrown.getCause())
+                : thrown instanceof ThreadFailedError failure ? failure : null;
     }
 
     private LogicalThread<V> startAttempt(int number) {

@@ -5,6 +5,7 @@ import dev.weft.LogicalThread;
 import dev.weft.Timers;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -29,6 +30,12 @@ public interface Backend {
     <V> LogicalThread<V> start(@Nullable String name, Callable<V> task);
 
     <V extends @Nullable Object, X extends Exception> V atomically(@Nullable String id, Action<V, X> body) throws X;
+
+    <V> LogicalThread<V> submit(String id, Callable<V> task);
+
+    Optional<LogicalThread<?>> submitted(String id);
+
+    <V extends @Nullable Object, X extends Exception> V step(String name, Action<V, X> body) throws X;
 
     <V> LogicalThread<V> fork(Callable<V> task);
 

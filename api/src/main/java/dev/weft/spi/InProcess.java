@@ -19,6 +19,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -40,7 +41,8 @@ final class InProcess implements Backend, TestSession {
     private final PlainThreads threads = new PlainThreads(name ->
             slots.keySet().stream().anyMatch(known -> known.type.getName().equals(name)));
     private final TimerClock clock = new TimerClock();
-    private final PlainTimers wakeUps = new PlainTimers(clock, threads);
+    private final PlainSubmissions submissions = new PlainSubmissions(threads, clock);
+    private final PlainTimers wakeUps = new PlainTimers(clock, threads, this::isAlive);
     private final Map<Timers, Slot> timerOwners = new ConcurrentHashMap<>();
 
     private record Name(Class<?> type, String key) {
@@ -297,6 +299,26 @@ final class InProcess implements Backend, TestSession {
         throw cannotUndo("Weft.atomically");
     }
 
+    @Override
+    public <V> LogicalThread<V> submit(String id, Callable<V> task) {
+        return submissions.submit(id, task);
+    }
+
+    @Override
+    public Optional<LogicalThread<?>> submitted(String id) {
+        return submissions.find(id);
+    }
+
+    @Override
+    public <V extends @Nullable Object, X extends Exception> V step(String name, Action<V, X> body) throws X {
+        return submissions.step(
+                name,
+                body,
+                () -> slots.values().stream()
+                        .map(slot -> slot.object)
+                        .anyMatch(object -> object != null && Thread.holdsLock(object)));
+    }
+
     /** A call on a plain object cannot be refused, so the object is. */
     private static void refuseAtomicMethods(Class<?> type) {
         Callbacks.of(type).methodsWith(Atomic.class).findFirst().ifPresent(method -> {
@@ -337,7 +359,11 @@ final class InProcess implements Backend, TestSession {
 
     @Override
     public LogicalThread<?> thread(String id) {
-        return threads.find(id);
+        return submissions.find(id).orElseGet(() -> threads.find(id));
+    }
+
+    private boolean isAlive(String id) {
+        return submissions.find(id).map(LogicalThread::isAlive).orElseGet(() -> threads.isAlive(id));
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Wake-ups in one plain JVM. A daemon looks at them every few milliseconds, and fires each on a logical thread. */
@@ -23,6 +24,7 @@ final class PlainTimers implements TimerClock.Schedule {
 
     private final TimerClock clock;
     private final PlainThreads threads;
+    private final Predicate<String> isAlive;
     private final PriorityQueue<Pending> byTime =
             new PriorityQueue<>(Comparator.comparingLong(it -> it.wakeUp.dueMillis()));
 
@@ -33,7 +35,9 @@ final class PlainTimers implements TimerClock.Schedule {
     private @Nullable Thread daemon;
     private boolean closed;
 
-    PlainTimers(TimerClock clock, PlainThreads threads) {
+    /** @param isAlive is given the ID of a thread or a submission */
+    PlainTimers(TimerClock clock, PlainThreads threads, Predicate<String> isAlive) {
+        this.isAlive = isAlive;
         this.clock = clock;
         this.threads = threads;
     }
@@ -68,7 +72,7 @@ final class PlainTimers implements TimerClock.Schedule {
     }
 
     private boolean tryToStart(Pending pending) {
-        boolean lives = threads.isAlive(pending.wakeUp.thread());
+        boolean lives = isAlive.test(pending.wakeUp.thread());
         if ((lives && pending.wakeUp.dueMillis() > clock.nowMillis()) || !firing.add(pending.target)) {
             return false;
         }

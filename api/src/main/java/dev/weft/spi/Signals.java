@@ -239,6 +239,11 @@ public abstract class Signals {
         });
     }
 
+    /** Whether the thread is in a {@code within}. */
+    public final boolean isWithin() {
+        return locked(() -> scopes.stream().anyMatch(scope -> scope.kind == Kind.WITHIN));
+    }
+
     /** Discards the scope's signal. The children that were forked in it are cancelled if it owns them, and otherwise pass outwards. */
     public final void end(int scope) {
         change(() -> {

@@ -49,6 +49,7 @@ final class Catalog implements Values.References {
     private final KeptCallbacks keptCallbacks = new KeptCallbacks();
     private final ClassLoader loader;
     private final Function<ThreadId, LogicalThread<?>> threadHandles;
+    private final Function<String, LogicalThread<?>> submissionHandles;
 
     /** The classes met so far, by their stored names. */
     private final Map<String, SharedType> types = new ConcurrentHashMap<>();
@@ -58,9 +59,13 @@ final class Catalog implements Values.References {
 
     volatile BooleanSupplier isOnlyVersion = () -> true;
 
-    Catalog(ClassLoader loader, Function<ThreadId, LogicalThread<?>> threadHandles) {
+    Catalog(
+            ClassLoader loader,
+            Function<ThreadId, LogicalThread<?>> threadHandles,
+            Function<String, LogicalThread<?>> submissionHandles) {
         this.loader = loader;
         this.threadHandles = threadHandles;
+        this.submissionHandles = submissionHandles;
     }
 
     SharedType typeOf(Ref ref) {
@@ -204,6 +209,11 @@ final class Catalog implements Values.References {
     @Override
     public LogicalThread<?> thread(ThreadId id) {
         return threadHandles.apply(id);
+    }
+
+    @Override
+    public LogicalThread<?> submission(String id) {
+        return submissionHandles.apply(id);
     }
 
     @Override

@@ -12,6 +12,7 @@ import dev.weft.objects.shared.SharedType;
 import dev.weft.objects.task.Tasks;
 import dev.weft.spi.Backend;
 import dev.weft.spi.Signals;
+import dev.weft.spi.SubmissionRules;
 import dev.weft.spi.TimerOwner;
 import dev.weft.thread.api.MakingFailure;
 import dev.weft.thread.api.Threads;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.function.Function;
@@ -36,12 +38,13 @@ final class ClusterBackend implements Backend {
     private final ObjectSpace space;
     private final Threads threads;
     private final String nodeName;
-    private final Function<Outcome, byte[]> encoder = this::encode;
+    private final Function<Outcome, byte[]> encoder;
 
     ClusterBackend(ObjectSpace space, Threads threads, String nodeName) {
         this.space = space;
         this.threads = threads;
         this.nodeName = nodeName;
+        this.encoder = outcome -> encode(space.messages, outcome);
     }
 
     @Override
@@ -104,6 +107,26 @@ final class ClusterBackend implements Backend {
         BorrowingCall.signalling();
         Outcome outcome = threads.fork(withContext(null, task), encoder);
         return new ThreadHandle<>(space, outcome.thread(), outcome);
+    }
+
+    @Override
+    public <V> LogicalThread<V> submit(String id, Callable<V> task) {
+        requireFreeToAct();
+        refuseInTransaction("Weft.submit", "a submission cannot be undone. Submit it afterwards, or set a timer");
+        Standing.refuseOutsideOwnTransaction();
+        return space.submitted.submit(id, task);
+    }
+
+    @Override
+    public Optional<LogicalThread<?>> submitted(String id) {
+        requireFreeToAct();
+        return space.submitted.find(id);
+    }
+
+    @Override
+    public <V extends @Nullable Object, X extends Exception> V step(String name, Action<V, X> body) throws X {
+        requireFreeToAct();
+        return space.submitted.step(name, body);
     }
 
     @Override
@@ -183,14 +206,14 @@ final class ClusterBackend implements Backend {
         return space.contexts == null ? task : space.contexts.inheritedBy(name, task);
     }
 
-    private byte[] encode(Outcome outcome) {
+    static byte[] encode(Messages messages, Outcome outcome) {
         Throwable thrown = outcome.thrown();
         try {
             return thrown != null
-                    ? space.messages.threw(thrown)
-                    : space.messages.returned(outcome.value(), "the result of thread " + outcome.thread());
+                    ? messages.threw(thrown)
+                    : messages.returned(outcome.value(), "the result of thread " + outcome.thread());
         } catch (RefusedError refused) {
-            return space.messages.threw(refused);
+            return messages.threw(refused);
         }
     }
 
@@ -211,7 +234,9 @@ final class ClusterBackend implements Backend {
 
     @Override
     public LogicalThread<?> thread(String id) {
-        return new ThreadHandle<>(space, ThreadId.parse(id), null);
+        return ThreadId.isId(id)
+                ? new ThreadHandle<>(space, ThreadId.parse(id), null)
+                : submitted(id).orElseThrow(() -> SubmissionRules.noSuchThread(id));
     }
 
     @Override

@@ -329,9 +329,14 @@ public final class ForgetfulThreads implements Threads {
         Ref ref = Identity.require(shared).ref;
         Cell cell = threads.cell(ref);
         ClassLoader loader = shared.getClass().getClassLoader();
-        Catalog catalog = new Catalog(loader, _ -> {
-            throw new UnsupportedOperationException();
-        });
+        Catalog catalog = new Catalog(
+                loader,
+                _ -> {
+                    throw new UnsupportedOperationException();
+                },
+                _ -> {
+                    throw new UnsupportedOperationException();
+                });
         var references = (Values.References) Proxy.newProxyInstance(
                 Values.class.getClassLoader(),
                 new Class<?>[] {Values.References.class},

@@ -5,17 +5,20 @@ import dev.weft.membership.Restoration;
 import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
 import dev.weft.thread.SavedStates;
+import dev.weft.thread.change.SubmissionKeys;
 import dev.weft.thread.resident.FencingTokens;
 import dev.weft.thread.resident.StoredKeys;
 import dev.weft.timers.WakeUpKey;
+import dev.weft.wire.Bytes;
 import dev.weft.wire.Out;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.concurrent.Semaphore;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Sorts a backup's objects and their timers' wake-ups into pages for the cluster's shards, and sends several at once. */
+/** Sorts a backup's objects, wake-ups and submissions into pages for the cluster's shards, and sends several at once. */
 public final class Restore {
     private static final int BUFFERED_BYTES = 16 << 20;
     private static final int MOST_PAGE_BYTES = 128 << 10;
@@ -32,6 +35,9 @@ public final class Restore {
     private final ObjIntConsumer<byte[]> sender;
     private long objects;
 
+    /** The shards that have been sent the flag of submissions. */
+    private final BitSet flagged = new BitSet();
+
     private Restore(int shards, ObjIntConsumer<byte[]> sender) {
         this.sender = sender;
         pages = new Out[shards];
@@ -47,7 +53,9 @@ public final class Restore {
             FencingTokens.markAt(firstToken).write(page);
         }
         backup.forEach(saved -> {
-            if (!WakeUpKey.isOne(saved.ref())) {
+            if (SubmissionKeys.isOne(saved.ref())) {
+                restore.addOfSubmission(saved);
+            } else if (!WakeUpKey.isOne(saved.ref())) {
                 restore.add(saved.ref(), saved);
                 restore.objects += StoredKeys.isObject(saved.ref()) ? 1 : 0;
             } else if (!saved.ref().equals(WakeUpKey.FLAG)) {
@@ -65,6 +73,16 @@ public final class Restore {
             }
         }
         await(PAGES_AT_ONCE);
+    }
+
+    private void addOfSubmission(SavedState entry) {
+        Ref head = SubmissionKeys.head(SubmissionKeys.idOf(entry.ref()));
+        int shard = head.shard(pages.length);
+        if (!flagged.get(shard)) {
+            flagged.set(shard);
+            add(head, new SavedState(SubmissionKeys.FLAG, Bytes.NONE));
+        }
+        add(head, entry);
     }
 
     private void add(Ref object, SavedState entry) {

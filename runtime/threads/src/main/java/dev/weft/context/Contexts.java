@@ -136,7 +136,15 @@ public final class Contexts implements ThreadContext {
 
     /** The task of a new logical thread, which then begins with a copy of the calling thread's context. */
     public <V> Callable<V> inheritedBy(@Nullable String name, Callable<V> task) {
-        Map<String, String> inherited = aside(this::current);
+        return within(aside(this::current), name, task);
+    }
+
+    /** The same, with a context that {@link #capture} has given, perhaps in another process. */
+    public <V> Callable<V> continuing(byte[] context, String name, Callable<V> task) {
+        return within(ContextCodec.decode(context), name, task);
+    }
+
+    private <V> Callable<V> within(@Nullable Map<String, String> inherited, @Nullable String name, Callable<V> task) {
         if (inherited == null || inherited.isEmpty()) {
             return task;
         }

@@ -12,6 +12,7 @@ import dev.weft.thread.records.MemberRecords;
 import dev.weft.thread.resident.BackupExports;
 import dev.weft.thread.resident.Loans;
 import dev.weft.thread.state.ThreadSegments;
+import dev.weft.thread.submission.Submissions;
 
 /** Passes each change of the view, or of this member's lease, to the parts that it concerns, in order. */
 record MemberEvents(
@@ -26,6 +27,7 @@ record MemberEvents(
         Heartbeats heartbeats,
         Fencing fencing,
         Failovers failovers,
+        Submissions submissions,
         Ticks ticks) {
 
     void viewChanged(View before, View now) {
@@ -39,6 +41,7 @@ record MemberEvents(
         loans.viewChanged();
         exports.viewChanged();
         joins.viewChanged();
+        submissions.viewChanged(before, now);
         local.wakeStalled();
     }
 
@@ -61,6 +64,7 @@ record MemberEvents(
         vouchers.forgetDead();
         interrupts.expelled(reason);
         joins.expelled(reason);
+        submissions.expelled(reason);
         local.wakeStalled();
     }
 }

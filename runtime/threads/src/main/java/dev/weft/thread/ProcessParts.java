@@ -12,7 +12,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The parts of the thread runtime that outlast an incarnation. */
 record ProcessParts(
-        Loop loop, Membership membership, CurrentSegment segments, OtherThreads others, TimerClock timerClock) {
+        Loop loop,
+        Membership membership,
+        CurrentSegment segments,
+        OtherThreads others,
+        SubmissionCalls submissions,
+        TimerClock timerClock) {
     /** The calling Java thread's segment. The thread becomes a logical thread if it is not one. */
     ThreadSegment segment() {
         return segments.require();

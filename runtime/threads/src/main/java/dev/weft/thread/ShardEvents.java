@@ -6,6 +6,7 @@ import dev.weft.thread.records.MemberRecords;
 import dev.weft.thread.resident.FencingTokens;
 import dev.weft.thread.resident.Loans;
 import dev.weft.thread.save.Saves;
+import dev.weft.thread.submission.Submissions;
 import dev.weft.thread.transaction.Sweeper;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ record ShardEvents(
         Migration migration,
         WakeUps wakeUps,
         Sweeper sweeper,
+        Submissions submissions,
         Saves saves) {
 
     /** This node has read the shard's log, and found these guests in it. */
@@ -32,6 +34,7 @@ record ShardEvents(
         tokens.serving(shard);
         wakeUps.serving(shard);
         sweeper.serving(shard);
+        submissions.serving(shard);
         migration.serving(shard);
         local.wakeStalled();
     }
@@ -44,11 +47,13 @@ record ShardEvents(
 
     /** This node gives up the shard. Returns its note for the next primary. */
     byte[] handOver(int shard) {
+        submissions.notServing(shard);
         return loans.handOver(shard);
     }
 
     /** The shard's term is over on this node. */
     void ended(int shard) {
+        submissions.notServing(shard);
         sets.ended(shard);
     }
 }

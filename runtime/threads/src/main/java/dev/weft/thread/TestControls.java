@@ -59,12 +59,18 @@ public final class TestControls {
         clock.advance(time, this::settle);
     }
 
+    private boolean isAlive(String id) {
+        return ThreadId.isId(id)
+                ? runtime.isAlive(ThreadId.parse(id))
+                : runtime.submissions().isAlive(id);
+    }
+
     private long settle() throws InterruptedException {
         while (true) {
             awaitUndoing(); // until then a thread that has failed may pass for alive
             // In this order, since a wake-up that stops watching is at work.
-            List<ThreadId> watched = current.await(wiring -> wiring.timers().watchedThreads());
-            if (watched.stream().allMatch(runtime::isAlive)) {
+            List<String> watched = current.await(wiring -> wiring.timers().watchedThreads());
+            if (watched.stream().allMatch(this::isAlive)) {
                 long next = current.await(wiring -> wiring.timers().nextDueIfIdle());
                 if (next > clock.nowMillis()) {
                     return next;

@@ -9,6 +9,7 @@ import dev.weft.thread.lifecycle.Origin;
 import dev.weft.thread.records.RecordSets;
 import dev.weft.thread.resident.Loans;
 import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.submission.Submissions;
 
 /**
  * The parts of one incarnation through which a thread starts, joins and interrupts others. The last two say which unsaved
@@ -21,6 +22,7 @@ record ThreadParts(
         Interrupts interrupts,
         Fencing fencing,
         Forks forks,
+        Submissions submissions,
         Loans loans,
         RecordSets sets) {
 

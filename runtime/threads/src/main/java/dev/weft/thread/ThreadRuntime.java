@@ -64,7 +64,8 @@ public final class ThreadRuntime
         this.segments = new CurrentSegment(loop, current, loader);
 
         this.others = new OtherThreads(this, current, loop);
-        this.process = new ProcessParts(loop, membership, segments, others, timerClock);
+        this.process = new ProcessParts(
+                loop, membership, segments, others, new SubmissionCalls(this, current, segments, loop), timerClock);
         Application app = application.apply(this);
         links.handle(Links.Lane.THREADS, this::receive);
         links.handle(Links.Lane.URGENT, this::receive);

@@ -2,6 +2,7 @@ package dev.weft.thread;
 
 import dev.weft.model.ThreadId;
 import dev.weft.spi.Signals;
+import dev.weft.thread.api.Submitting;
 import dev.weft.thread.api.Threading;
 import dev.weft.thread.state.Outcome;
 import dev.weft.thread.state.SegmentSignals;
@@ -35,6 +36,11 @@ interface ThreadingFacade extends Threading, Facade {
     @Override
     default boolean isAlive(ThreadId thread) {
         return process().others().isAlive(thread);
+    }
+
+    @Override
+    default Submitting submissions() {
+        return process().submissions();
     }
 
     @Override

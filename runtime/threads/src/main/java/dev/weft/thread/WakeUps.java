@@ -19,6 +19,7 @@ import dev.weft.thread.message.Reply;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.submission.Submissions;
 import dev.weft.timers.TimerHost;
 import dev.weft.timers.TimerScheduler;
 import dev.weft.timers.WakeUpKey;
@@ -40,6 +41,7 @@ final class WakeUps implements TimerHost {
     private final Application app;
     private final Origin origin;
     private final Joins joins;
+    private final Submissions submissions;
     private final Calls calls;
     private final ResidentObjects residents;
 
@@ -48,6 +50,7 @@ final class WakeUps implements TimerHost {
             Application app,
             Origin origin,
             Joins joins,
+            Submissions submissions,
             Calls calls,
             ResidentObjects residents,
             TimerClock clock) {
@@ -56,6 +59,7 @@ final class WakeUps implements TimerHost {
         this.app = app;
         this.origin = origin;
         this.joins = joins;
+        this.submissions = submissions;
         this.calls = calls;
         this.scheduler = new TimerScheduler(local.loop, clock::nowMillis, this);
     }
@@ -152,6 +156,11 @@ final class WakeUps implements TimerHost {
         public void drop(List<WakeUpKey> keys) {
             change(segment, WakeUpOps.DROP_WAKE_UPS, keys);
         }
+    }
+
+    @Override
+    public Runnable onSubmissionEnd(String id, Runnable action) {
+        return submissions.look(id, true, false, _ -> action.run(), () -> {});
     }
 
     @Override

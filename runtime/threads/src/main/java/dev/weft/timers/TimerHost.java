@@ -42,6 +42,9 @@ public interface TimerHost {
      */
     Runnable onEnd(ThreadId thread, Runnable action);
 
+    /** The same for a submission. One that is unknown has ended. */
+    Runnable onSubmissionEnd(String id, Runnable action);
+
     /** What such a thread can do. */
     interface Visit {
         /** Has the object fire its first due timer, and returns when that is saved. */

@@ -171,12 +171,14 @@ public final class TimerScheduler {
         WakeUpKey parsed = WakeUpKey.of(key);
         Service service = services.computeIfAbsent(shard, Service::new);
         Pending pending = new Pending(service, key, ++added, parsed.wakeUp().dueMillis());
-        ThreadId thread = parsed.thread();
-        if (thread == null) {
+        String awaited = parsed.wakeUp().thread();
+        if (awaited.isEmpty()) {
             queue(pending);
         } else {
             watching.add(pending);
-            pending.unwatch = host.onEnd(thread, () -> ended(pending));
+            pending.unwatch = ThreadId.isId(awaited)
+                    ? host.onEnd(ThreadId.parse(awaited), () -> ended(pending))
+                    : host.onSubmissionEnd(awaited, () -> ended(pending));
             roundWithin(LONGEST_SLEEP_MILLIS);
         }
     }
@@ -337,10 +339,10 @@ public final class TimerScheduler {
         return firing.isEmpty() ? nextDueMillis() : 0;
     }
 
-    /** The threads whose end is awaited. */
-    public List<ThreadId> watchedThreads() {
+    /** The IDs of the threads and submissions whose end is awaited. */
+    public List<String> watchedThreads() {
         return watching.stream()
-                .map(pending -> Objects.requireNonNull(WakeUpKey.of(pending.key).thread()))
+                .map(pending -> WakeUpKey.of(pending.key).wakeUp().thread())
                 .toList();
     }
 

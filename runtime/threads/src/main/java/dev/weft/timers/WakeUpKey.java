@@ -1,11 +1,9 @@
 package dev.weft.timers;
 
 import dev.weft.model.Ref;
-import dev.weft.model.ThreadId;
 import dev.weft.spi.TimerTable.WakeUp;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A wake-up as it is stored: a key with an empty state, in its object's shard. All that it says is in the key, so listing
@@ -55,11 +53,5 @@ public record WakeUpKey(Ref object, WakeUp wakeUp) {
 
     public static void write(WakeUp wakeUp, Out out) {
         out.i64(wakeUp.dueMillis()).string(wakeUp.thread()).i64(wakeUp.id());
-    }
-
-    /** The thread whose end it awaits, if any. */
-    @Nullable
-    ThreadId thread() {
-        return wakeUp.thread().isEmpty() ? null : ThreadId.parse(wakeUp.thread());
     }
 }

@@ -182,6 +182,11 @@ class TimerSchedulerTest {
         }
 
         @Override
+        public Runnable onSubmissionEnd(String id, Runnable action) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
         public Fired fire(Ref object, List<WakeUp> wakeUps, boolean failedBefore) {
             visits.addAll(wakeUps);
             return Fired.NOTHING;

@@ -1,5 +1,6 @@
 package dev.weft.objects.hooks;
 
+import dev.weft.objects.SubmissionHandle;
 import dev.weft.objects.ThreadHandle;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.Identity;
@@ -44,7 +45,7 @@ public final class IdentityHooks {
     }
 
     private static boolean standForOne(Object one, Object other) {
-        if (one instanceof ThreadHandle) {
+        if (isThread(one)) {
             return one.equals(other);
         }
         return one instanceof SharedObject
@@ -52,8 +53,12 @@ public final class IdentityHooks {
                 && identity.equals(IdentityFields.read(other));
     }
 
+    private static boolean isThread(@Nullable Object value) {
+        return value instanceof ThreadHandle || value instanceof SubmissionHandle;
+    }
+
     public static boolean isHandle(@Nullable Object value) {
-        return value instanceof ThreadHandle || Identity.of(value) != null;
+        return isThread(value) || Identity.of(value) != null;
     }
 
     /** A VarHandle's compare-and-set, or exchange, whose expected value is a handle. Gives a Boolean, or what it found. */
@@ -72,7 +77,7 @@ public final class IdentityHooks {
         Identity identity = Identity.of(value);
         return identity != null
                 ? identity.hashCode()
-                : value instanceof ThreadHandle ? value.hashCode() : System.identityHashCode(value);
+                : value != null && isThread(value) ? value.hashCode() : System.identityHashCode(value);
     }
 
     /** Follows a {@code clone} that may be the JDK's, and gives its result. */

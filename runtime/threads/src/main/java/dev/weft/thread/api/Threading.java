@@ -32,6 +32,10 @@ public interface Threading {
 
     boolean isAlive(ThreadId thread);
 
+    default Submitting submissions() {
+        throw new IllegalStateException("this runtime keeps no submissions");
+    }
+
     /** Whether this process has left its cluster for good. */
     boolean isClosed();
 

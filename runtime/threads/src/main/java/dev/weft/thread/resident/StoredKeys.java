@@ -1,6 +1,7 @@
 package dev.weft.thread.resident;
 
 import dev.weft.model.Ref;
+import dev.weft.thread.change.SubmissionKeys;
 import dev.weft.thread.change.TransactionKeys;
 import dev.weft.timers.WakeUpKey;
 import java.util.List;
@@ -11,11 +12,15 @@ public final class StoredKeys {
     public static final Ref FORMAT_MARK = Ref.of("weft.format-mark", "");
 
     /** The keys that speak of the shard itself, and so are in no backup. */
-    public static final List<Ref> MARKS = List.of(FencingTokens.MARK, FORMAT_MARK, TransactionKeys.FLAG);
+    public static final List<Ref> MARKS =
+            List.of(FencingTokens.MARK, FORMAT_MARK, TransactionKeys.FLAG, SubmissionKeys.FLAG);
 
     private StoredKeys() {}
 
     public static boolean isObject(Ref key) {
-        return !WakeUpKey.isOne(key) && !TransactionKeys.isOne(key) && !MARKS.contains(key);
+        return !WakeUpKey.isOne(key)
+                && !TransactionKeys.isOne(key)
+                && !SubmissionKeys.isOne(key)
+                && !MARKS.contains(key);
     }
 }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class AppClasses {
     /** The API's classes that applications keep in their state. They are stored by these names, as are those inside them. */
     private static final List<String> STORED_API =
-            List.of("dev.weft.Timers", "dev.weft.Retry", "dev.weft.spi.TimerTable");
+            List.of("dev.weft.Timers", "dev.weft.Retry", "dev.weft.spi.TimerTable", "dev.weft.spi.ExposedCall");
 
     private final ClassLoader loader;
 

@@ -9,6 +9,7 @@ import dev.weft.values.codec.WriteContext;
 import dev.weft.values.format.TypeLayout;
 import dev.weft.values.format.ValueException;
 import dev.weft.wire.In;
+import dev.weft.wire.Out;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class ReferenceCodec extends TypeCodec {
     static final String SHARED = "@";
     static final String THREAD = "#";
+
+    /** Comes before a submission's ID. */
+    private static final ThreadId NO_THREAD = new ThreadId(0, 0);
 
     private final SharedReferences references;
     private final boolean isThread;
@@ -29,7 +33,7 @@ public final class ReferenceCodec extends TypeCodec {
     @Override
     public @Nullable Object[] write(Object value, WriteContext writer) {
         if (isThread) {
-            ThreadId.parse(((LogicalThread<?>) value).id()).write(writer.out());
+            writeThread(((LogicalThread<?>) value).id(), writer.out());
             return NO_PARTS;
         }
         Ref ref = references.refOf(value);
@@ -43,8 +47,20 @@ public final class ReferenceCodec extends TypeCodec {
 
     @Override
     public Object create(In head, int parts, ReadContext reader) {
-        return isThread
-                ? references.thread(ThreadId.read(head))
-                : references.handle(new Ref(head.raw(head.remaining())));
+        return isThread ? readThread(head) : references.handle(new Ref(head.raw(head.remaining())));
+    }
+
+    private static void writeThread(String id, Out out) {
+        if (ThreadId.isId(id)) {
+            ThreadId.parse(id).write(out);
+        } else {
+            NO_THREAD.write(out);
+            out.string(id);
+        }
+    }
+
+    private Object readThread(In head) {
+        ThreadId thread = ThreadId.read(head);
+        return head.remaining() == 0 ? references.thread(thread) : references.submission(head.string());
     }
 }

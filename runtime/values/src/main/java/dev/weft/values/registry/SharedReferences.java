@@ -17,6 +17,10 @@ public interface SharedReferences {
 
     LogicalThread<?> thread(ThreadId id);
 
+    default LogicalThread<?> submission(String id) {
+        throw new IllegalStateException("this process knows no submissions");
+    }
+
     /** An empty IdentityHashMap, of a subclass if handles to one shared object need to be made one key. */
     default IdentityHashMap<Object, Object> identityMap() {
         return new IdentityHashMap<>();

@@ -72,6 +72,8 @@ enum Scenario {
     DEATH_FOLLOWS_POINTERS(8, scripts -> scripts.travels().deathFollowsPointers()),
     CALL_ARRIVES_PAST_A_LOSS(8, scripts -> scripts.travels().callArrivesPastALoss()),
     SETTLED_COMES_LATE(8, scripts -> scripts.travels().settledComesLate()),
+    WAITERS_MOVE(5, scripts -> scripts.moves().waitersMove()),
+    FAULTS_MEET_MOVES(5, scripts -> scripts.moves().faultsMeetMoves()),
     SHORT_LAPSE(40, Scripts::shortLapse),
     CONTROLLERS_FREEZE(12, scripts -> scripts.lapses().controllersFreeze()),
     EVERYTHING_FREEZES(5, scripts -> scripts.lapses().everythingFreezes()),

@@ -47,6 +47,12 @@ class SimulationTest {
     }
 
     @Test
+    void waitersAndStubsMoveWithTheirObjects() throws InterruptedException {
+        assertPasses(20, Scenario.WAITERS_MOVE);
+        assertPasses(40, Scenario.FAULTS_MEET_MOVES);
+    }
+
+    @Test
     void aLargerClusterSurvivesTheLossOfAMachine() {
         assertThat(Simulation.run(0, Scenario.MACHINE_LOSS, 100, null).violation())
                 .isNull();

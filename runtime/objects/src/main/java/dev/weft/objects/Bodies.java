@@ -89,7 +89,7 @@ final class Bodies implements Lifecycle {
 
     @Override
     public Object load(Ref ref, byte[] state, Consumer<Object> bind) {
-        return read(ref, state, bind, true);
+        return space.moving.load(ref, state, bytes -> read(ref, bytes, bind, true));
     }
 
     @Override
@@ -108,7 +108,7 @@ final class Bodies implements Lifecycle {
 
     @Override
     public Object loadAsKey(Ref ref, byte[] state, Consumer<Object> bind) {
-        return read(ref, state, bind, false);
+        return space.moving.load(ref, state, bytes -> read(ref, bytes, bind, false));
     }
 
     private Object read(Ref ref, byte[] state, Consumer<Object> bind, boolean mayLoadKeys) {

@@ -6,21 +6,26 @@ import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Scratch;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes and reads a waiting frame in a form that is not tied to its process. To all other code the bytes are opaque.
  *
  * <pre>
- * flags     1 byte, which is 0
+ * flags     1 byte: 1 if it has extras, and otherwise 0
  * place     8 bytes: the hash of its name
  * name      a {@link FramePlace}, with its length. A reader that knows the place skips it
+ * extras    with their length, for a frame that needs its object; see {@link MovingFrames}
  * numbers   two for each site of the place, as zigzag varints
  * objects   two for each site, as one graph, so that two variables which are one object stay one. Empty if all are null
  * </pre>
  */
 final class FrameBytes {
+    private static final byte HAS_EXTRAS = 1;
+
     private final Values values;
     private final Scratch scratch = new Scratch();
 
@@ -31,6 +36,44 @@ final class FrameBytes {
     /** What all frames at the place begin with. */
     static byte[] startOf(FramePlace place) {
         return new Out().u8(0).i64(place.hash()).bytes(place.toBytes()).toBytes();
+    }
+
+    /** @param start see {@link #startOf} */
+    static byte[] withExtras(byte[] start, byte[] extras) {
+        return new Out()
+                .u8(HAS_EXTRAS)
+                .raw(start, 1, start.length - 1)
+                .bytes(extras)
+                .toBytes();
+    }
+
+    static In extrasOf(byte[] frame) {
+        if (frame[0] != HAS_EXTRAS) {
+            throw new IllegalArgumentException("a tail needs no object");
+        }
+        In in = afterHash(frame);
+        in.skip(in.count());
+        return new In(in.bytes());
+    }
+
+    /** Two for each site, outermost first. */
+    static @Nullable Object[] objectsOf(SavedLocals locals) {
+        return Stream.iterate(locals, Objects::nonNull, SavedLocals::next)
+                .flatMap(next -> Stream.of(next.object0(), next.object1()))
+                .toArray();
+    }
+
+    /** The same numbers, with those in place of its {@linkplain #objectsOf objects}. */
+    static SavedLocals withObjects(SavedLocals locals, @Nullable Object[] objects) {
+        List<SavedLocals> all =
+                Stream.iterate(locals, Objects::nonNull, SavedLocals::next).toList();
+        SavedLocals made = null;
+        for (int i = all.size() - 1; i >= 0; i--) {
+            SavedLocals old = all.get(i);
+            int at = SavedLocals.WIDTH * i;
+            made = new SavedLocals(old.site(), old.number0(), old.number1(), objects[at], objects[at + 1], made);
+        }
+        return Objects.requireNonNull(made);
     }
 
     /**
@@ -56,7 +99,7 @@ final class FrameBytes {
     }
 
     static long hashOfPlace(byte[] frame) {
-        if (frame[0] != 0) {
+        if ((frame[0] & ~HAS_EXTRAS) != 0) {
             throw new IllegalArgumentException("a frame has the unknown flags " + frame[0]);
         }
         return Bytes.i64(frame, 1);
@@ -72,6 +115,9 @@ final class FrameBytes {
     SavedLocals localsOf(byte[] frame, FramePlace place) {
         In in = afterHash(frame);
         in.skip(in.count());
+        if (frame[0] == HAS_EXTRAS) {
+            in.skip(in.count());
+        }
         long[] numbers = new long[SavedLocals.WIDTH * place.sites().size()];
         for (int i = 0; i < numbers.length; i++) {
             long word = in.varint();

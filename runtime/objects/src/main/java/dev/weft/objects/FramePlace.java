@@ -2,15 +2,21 @@ package dev.weft.objects;
 
 import dev.weft.objects.shared.Operation;
 import dev.weft.objects.shared.SharedType;
+import dev.weft.objects.shared.UnwindsAt;
 import dev.weft.thread.state.SavedLocals;
 import dev.weft.values.bytecode.Fingerprints;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where in the code a frame waits, in terms that mean the same in every process; see {@link FrameBytes}.
@@ -69,6 +75,24 @@ record FramePlace(String type, long method, long path, List<Integer> sites, List
             out.string(text);
         }
         return text;
+    }
+
+    /** Its own method in that version of its class. Null unless that, and each helper that it is in, has the very site. */
+    @Nullable
+    Operation maybeMethod(SharedType version) {
+        Operation own = version.operation(method);
+        if (own == null || !(own.member() instanceof Method declared)) {
+            return null;
+        }
+        Set<Integer> known = Stream.of(declared.getDeclaringClass().getDeclaredMethods())
+                .flatMap(FramePlace::sitesOf)
+                .collect(Collectors.toSet());
+        return sitesOf(declared).anyMatch(sites.getFirst()::equals) && known.containsAll(sites) ? own : null;
+    }
+
+    private static Stream<Integer> sitesOf(Method woven) {
+        return Stream.ofNullable(woven.getAnnotation(UnwindsAt.class))
+                .flatMap(at -> IntStream.of(at.value()).boxed());
     }
 
     long hash() {

@@ -9,10 +9,14 @@ import dev.weft.thread.api.MakingFailure;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Attempt;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.SavedLocals;
 import dev.weft.values.lending.LockWatch;
 
 /** The two ends of a block under a shared object's monitor. */
 public final class SharedBlocks {
+    /** What the JVM locks in place of a shared object. */
+    public record Hold(Threads threads, Ref ref) implements SavedLocals.WeaversOwn {}
+
     private SharedBlocks() {}
 
     /** If the object must first be loaded or constructed, this throws what that does, checked or not. */

@@ -28,6 +28,7 @@ import dev.weft.thread.api.Application;
 import dev.weft.thread.api.Encoding;
 import dev.weft.thread.api.Invoking;
 import dev.weft.thread.api.Lifecycle;
+import dev.weft.thread.api.Moving;
 import dev.weft.thread.api.ThreadContext;
 import dev.weft.thread.api.Undoing;
 import dev.weft.thread.api.Viewer;
@@ -379,6 +380,7 @@ final class LoneNode implements AutoCloseable {
             case "retention" -> Retention.NOT_AT_ALL;
             case "viewer" -> viewer;
             case "context" -> ThreadContext.NONE;
+            case "moving" -> Moving.NONE;
             case "wasPart" -> arguments[2] == arguments[0];
             case "restore" -> {
                 if (restoreFails) {

@@ -9,6 +9,7 @@ import dev.weft.values.direct.DirectCodec;
 import dev.weft.values.graph.GraphCodec;
 import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.graph.ObjectTables;
+import dev.weft.values.graph.Sequels;
 import dev.weft.values.lending.BorrowedValues;
 import dev.weft.values.lending.CallNotes;
 import dev.weft.values.lending.LentValues;
@@ -81,6 +82,11 @@ public final class ValueCodec implements Values {
     @Override
     public BorrowedValues borrow(In in) {
         return new BorrowedValues(graphs, codecs, in);
+    }
+
+    @Override
+    public Sequels sequels() {
+        return new Sequels(graphs);
     }
 
     @Override

@@ -4,6 +4,7 @@ import dev.weft.model.Draft;
 import dev.weft.model.Replaced;
 import dev.weft.model.StateDiff;
 import dev.weft.values.graph.ObjectTables;
+import dev.weft.values.graph.Sequels;
 import dev.weft.values.lending.BorrowedValues;
 import dev.weft.values.lending.CallNotes;
 import dev.weft.values.lending.LentValues;
@@ -46,6 +47,8 @@ public interface Values {
 
     /** Reads what {@link #lend} has written, which must be all the rest of the input. */
     BorrowedValues borrow(In in);
+
+    Sequels sequels();
 
     /** The body's state. */
     byte[] save(Object body);

@@ -10,6 +10,7 @@ import dev.weft.thread.api.Application;
 import dev.weft.thread.api.Encoding;
 import dev.weft.thread.api.Invoking;
 import dev.weft.thread.api.Lifecycle;
+import dev.weft.thread.api.Moving;
 import dev.weft.thread.api.Tails;
 import dev.weft.thread.api.Undoing;
 import dev.weft.thread.api.Viewer;
@@ -73,6 +74,11 @@ final class BankApplication implements Invoking, Lifecycle, Encoding, Undoing {
     @Override
     public Object load(Ref ref, byte[] state, Consumer<Object> bind) {
         return isAccount(ref) ? Account.read(state) : rest.lifecycle().load(ref, state, bind);
+    }
+
+    @Override
+    public Moving moving() {
+        return rest.invoking().moving();
     }
 
     @Override

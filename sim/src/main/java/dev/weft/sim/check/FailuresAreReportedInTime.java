@@ -28,6 +28,9 @@ public final class FailuresAreReportedInTime implements Observer {
     private final Map<Step, Place> frames = new LinkedHashMap<>();
     private final Set<Step> returned = new HashSet<>();
 
+    /** The places from which frames have moved, and have been seen to go on elsewhere. */
+    private final Set<Map.Entry<Step, Place>> vacated = new HashSet<>();
+
     /** When a step last began in each incarnation, while it had its lease. */
     private final Map<Long, Long> lastServed = new HashMap<>();
 
@@ -45,6 +48,15 @@ public final class FailuresAreReportedInTime implements Observer {
         if (!step.plan.ordinary) {
             frames.put(step, place);
         }
+    }
+
+    @Override
+    public void moved(Step step, Place place) {
+        Place before = frames.get(step);
+        if (before != null && !before.equals(place)) {
+            vacated.add(Map.entry(step, before));
+        }
+        began(step, place);
     }
 
     @Override
@@ -100,6 +112,8 @@ public final class FailuresAreReportedInTime implements Observer {
         // After a pause that ends in time, the thread may leave the process before another fault kills that.
         boolean spared =
                 !storm.lastsUntil(now) && (lost.stack().process.isAlive() || (hasLeft(step) && !storm.fault.kills()));
-        return !spared && !weather.froze(origin.host, now - ErrorDeadline.LIMIT_NANOS);
+        return !spared
+                && !vacated.contains(Map.entry(step, lost))
+                && !weather.froze(origin.host, now - ErrorDeadline.LIMIT_NANOS);
     }
 }

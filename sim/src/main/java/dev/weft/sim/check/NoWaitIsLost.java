@@ -34,6 +34,11 @@ public final class NoWaitIsLost implements Observer {
     }
 
     @Override
+    public void moved(Step step, Place place) {
+        began(step, place);
+    }
+
+    @Override
     public void finished(Step step, Place place) {
         waits.remove(step);
     }

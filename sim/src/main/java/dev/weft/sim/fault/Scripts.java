@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Faults in a set order, each with what must come of it besides the invariants. */
 public final class Scripts {
@@ -63,6 +64,10 @@ public final class Scripts {
 
     public TravelScripts travels() {
         return new TravelScripts(cluster, faults, workload, this);
+    }
+
+    public MoveScripts moves() {
+        return new MoveScripts(cluster, faults, workload, this);
     }
 
     public ZoneScripts zones() {
@@ -560,6 +565,12 @@ public final class Scripts {
 
     MemberHost owner(Ref ref) {
         return node(view().shards().primary(ref.shard(view().shards().count())));
+    }
+
+    /** Null while the object's shard has no primary. */
+    @Nullable
+    MemberHost maybeOwner(Ref ref) {
+        return view().shards().primary(ref.shard(view().shards().count())) == 0 ? null : owner(ref);
     }
 
     boolean isServed(Ref ref) {

@@ -10,9 +10,11 @@ import dev.weft.thread.api.BriefCall;
 import dev.weft.thread.api.Encoding;
 import dev.weft.thread.api.Invoking;
 import dev.weft.thread.api.Lifecycle;
+import dev.weft.thread.api.Moving;
 import dev.weft.thread.api.Tails;
 import dev.weft.thread.api.Undoing;
 import dev.weft.thread.base.Retention;
+import dev.weft.thread.call.Resumption;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.Frame;
 import dev.weft.wire.Bytes;
@@ -71,7 +73,7 @@ final class FakeApplication implements Invoking, Lifecycle, Encoding, Undoing {
 
     @Override
     public @Nullable BriefCall maybeBrief(Ref ref, byte[] request) {
-        return FakeAttempts.suits(step(request)) ? attempts : null;
+        return !Resumption.isOne(request) && FakeAttempts.suits(step(request)) ? attempts : null;
     }
 
     private static Body ofKind(Ref ref, Body body) {
@@ -125,8 +127,13 @@ final class FakeApplication implements Invoking, Lifecycle, Encoding, Undoing {
     }
 
     @Override
+    public Moving moving() {
+        return new FakeMoving(workload, stack);
+    }
+
+    @Override
     public boolean isSynchronized(Ref ref, byte[] request) {
-        return step(request).kind == Step.Kind.CALL;
+        return !Resumption.isOne(request) && step(request).kind == Step.Kind.CALL;
     }
 
     @Override

@@ -55,7 +55,8 @@ final class FakeTails implements Tails {
                         || !object.equals(Planner.ref(step.object))) {
                     workload.timeline.fail("Travel", "the rest of " + step + " runs out of turn");
                 }
-                if (in.varint() != versionOf(segment.member())) {
+                if (in.varint() != versionOf(segment.member())
+                        && (FakeMoving.isEdited(step) || !step.plan.hasBeenPacked)) {
                     workload.timeline.fail("Travel", "the rest of " + step + " runs on another version, on " + stack);
                 }
                 step.isFinished = true;

@@ -13,6 +13,12 @@ public interface Observer {
     /** The step's body has begun. */
     default void began(Step step, Place place) {}
 
+    /** The frame that runs this call has been packed, and is likely to move next. */
+    default void packed(Step step, Place place) {}
+
+    /** The step's frame has moved with its object, and goes on here. */
+    default void moved(Step step, Place place) {}
+
     /** The step's body is over, in any way. */
     default void finished(Step step, Place place) {}
 

@@ -36,6 +36,18 @@ final class Observers implements Observer {
     }
 
     @Override
+    public void packed(Step step, Place place) {
+        timeline.trace(() -> step + " is packed");
+        all.forEach(observer -> observer.packed(step, place));
+    }
+
+    @Override
+    public void moved(Step step, Place place) {
+        timeline.trace(() -> step + " has moved");
+        all.forEach(observer -> observer.moved(step, place));
+    }
+
+    @Override
     public void finished(Step step, Place place) {
         timeline.trace(() -> step + " is left");
         all.forEach(observer -> observer.finished(step, place));

@@ -28,6 +28,9 @@ public final class Plan {
     /** Whether its frames leave with their last calls, where woven code would. */
     boolean travels;
 
+    /** One of its frames has been packed to move, so its tails may go to another version that has them unchanged. */
+    boolean hasBeenPacked;
+
     /** A script counts on each of them to. */
     boolean alwaysTravels;
 

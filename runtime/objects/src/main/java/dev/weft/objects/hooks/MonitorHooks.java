@@ -1,8 +1,8 @@
 package dev.weft.objects.hooks;
 
-import dev.weft.model.Ref;
 import dev.weft.objects.BorrowingCall;
 import dev.weft.objects.SharedBlocks;
+import dev.weft.objects.SharedBlocks.Hold;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.ScratchCopy;
@@ -12,7 +12,6 @@ import dev.weft.thread.api.Threads;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameLocks;
-import dev.weft.thread.state.SavedLocals;
 import dev.weft.thread.state.ThreadSegments;
 import dev.weft.values.lending.LockWatch;
 import java.lang.reflect.Proxy;
@@ -21,10 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What woven code calls around monitors, and around waits on private locks. */
 public final class MonitorHooks {
-    /** What the JVM locks in place of a shared object. */
-    private record Hold(Threads threads, Ref ref) implements SavedLocals.WeaversOwn {}
-
-    /** The same, for a scratch copy. */
+    /** As a {@link Hold}, for a scratch copy. */
     private record HoldOfCopy(ScratchCopy copy) {
         @SuppressWarnings("LockNotBeforeTry") // the woven block has the handler
         static HoldOfCopy take(ScratchCopy copy) {

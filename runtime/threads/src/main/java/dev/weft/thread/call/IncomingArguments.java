@@ -35,7 +35,9 @@ final class IncomingArguments {
             return 0;
         }
         try (var _ = local.loop.lock()) {
-            if (bytes > LEAST_BYTES && budget().roomBelow(100).heap() < 2L * size) {
+            if (bytes > LEAST_BYTES
+                    && !Resumption.isOne(payload)
+                    && budget().roomBelow(100).heap() < 2L * size) {
                 throw new RefusedError("A call to " + call.ref + " was not run, because the memory of "
                         + local.nameOf(local.self) + " is full. Its open calls have " + (bytes >> 20)
                         + " MB of arguments. Make fewer such calls at a time, or give the nodes more memory.");

@@ -107,6 +107,9 @@ public final class Journeys {
             journey = new Journey(call.caller, call.depth, call.hop, call.segment.journey(), now, Bytes.NONE);
             call.segment.setJourney(journey);
         }
+        if (rest.length == 0) {
+            return journey;
+        }
         Frame frame = Objects.requireNonNull(call.frame);
         long leftNanos = Math.max(0, now - journey.beganNanos);
         journey.add(new Tail(
@@ -132,7 +135,12 @@ public final class Journeys {
 
     /** Whether the call, whose owner is another member, may go on to that. Under the lock. */
     boolean mayGoOn(Incoming call) {
-        return call.attached == null && mayTravel(call.segment) && canFinishOn(call.owner);
+        return call.attached == null
+                && mayTravel(call.segment)
+                && call.payload.length <= LargeTransfers.LARGEST_WHOLE_BYTES
+                && (call.owner == call.tailsAcceptedBy
+                        || Objects.requireNonNull(call.journey).tails().length == 0
+                        || canFinishOn(call.owner));
     }
 
     boolean canFinishOn(long member) {

@@ -45,7 +45,7 @@ public final class MonitorOps {
             return Reply.of(true);
         }
         route.wait = wait;
-        return monitors.await(wait, route.unwinds()) ? Reply.of(wait.wasInterrupted()) : Reply.UNWOUND;
+        return monitors.await(wait, route.unwindsFrame()) ? Reply.of(wait.wasInterrupted()) : Reply.UNWOUND;
     }
 
     private Reply signal(ThreadSegment segment, ResidentObject resident, boolean all) {

@@ -9,6 +9,8 @@ import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.transaction.KeptMonitors;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Runs each {@link Op} on the owner, on the thread that asked for it, with the handler that its concern has registered. */
 public final class Operations {
@@ -32,6 +34,9 @@ public final class Operations {
     private final Frames frames;
     private final KeptMonitors kept;
 
+    /** It needs {@link Calls}, which is built later. */
+    private @Nullable Resumptions resumptions;
+
     public Operations(
             LocalMember local, SaveTracker saveTracker, Invocations invocations, Frames frames, KeptMonitors kept) {
         this.kept = kept;
@@ -39,7 +44,22 @@ public final class Operations {
         this.saveTracker = saveTracker;
         this.invocations = invocations;
         this.frames = frames;
-        on(Op.INVOKE, (route, _) -> invocations.invoke(route));
+        on(Op.INVOKE, (route, _) -> invoke(route));
+    }
+
+    public void resumeBy(Resumptions runner) {
+        resumptions = runner;
+    }
+
+    private Reply invoke(Route route) {
+        return Resumption.isOne(route.payload)
+                ? Objects.requireNonNull(resumptions).run(route)
+                : invocations.invoke(route);
+    }
+
+    /** For a question that needs nothing of its shard but a node that serves it. The function runs without the lock. */
+    public void onServedShard(Op op, UnaryOperator<byte[]> answer) {
+        on(op, (_, payload) -> Reply.done(answer.apply(payload)));
     }
 
     /** The handler runs without the lock, and nothing is done around it. */
@@ -105,7 +125,9 @@ public final class Operations {
         if (route.segment.transaction() != null && route.resident != null) {
             return runInTransaction(route, route.resident);
         }
-        return route.op == Op.INVOKE ? invocations.invoke(route) : runByTable(route);
+        return route.op == Op.INVOKE && !Resumption.isOne(route.payload)
+                ? invocations.invoke(route)
+                : runByTable(route);
     }
 
     private Reply runByTable(Route route) {

@@ -21,9 +21,6 @@ import java.util.stream.IntStream;
  * the thread waits.
  */
 public final class Owners {
-    /** How long newcomers give a contended, borrowed object to fall idle and go home. */
-    private static final long COURTESY_NANOS = 50 * Limits.MILLI;
-
     /** Calls that take less than this all end while the gate is closed. */
     private static final long GATE_TURN_NANOS = 1_000 * Limits.MILLI;
 
@@ -146,23 +143,28 @@ public final class Owners {
         return member == local.self || local.isGone(member) ? 0 : member;
     }
 
-    /** A waiter may need a newcomer to wake it, so nobody gives way to an object that has one. */
+    /** Whether the thread waits for a borrowed object to go home. A waiter may need a newcomer to wake it, so a drain's gate is open to that. */
     private boolean givesWay(Route route, ResidentObject found) {
-        if (!found.loan().isBorrowed() || found.hasWaiters()) {
+        if (!found.loan().isBorrowed()) {
             return false;
         }
-        boolean atGate = isGateClosed(route);
+        boolean atGate = !found.hasWaiters() && !Resumption.isOne(route.payload) && isGateClosed(route);
         route.segment.setAtGate(atGate);
-        long courtesyLeftNanos = COURTESY_NANOS - route.delayNanos();
-        boolean isCourteous = found.queueLength() > 0 && courtesyLeftNanos > 0 && !keepsMonitors(route.segment);
-        if (!atGate && !isCourteous) {
-            return false;
+        boolean givesWay = atGate || (found.loan().isClosed() && !mustGetOut(route.segment, found));
+        if (givesWay) {
+            ResidentLoan.markAwaited(found);
         }
-        ResidentLoan.markAwaited(found);
-        if (isCourteous) {
-            local.loop.schedule(courtesyLeftNanos, route.segment::wake);
+        return givesWay;
+    }
+
+    /** Whether the closed object waits for this very thread. */
+    private static boolean mustGetOut(ThreadSegment segment, ResidentObject closed) {
+        for (Frame frame = segment.frame(); frame != null; frame = frame.outer) {
+            if (frame.resident == closed && !frame.isUnwound()) {
+                return true;
+            }
         }
-        return true;
+        return closed.holder() == segment;
     }
 
     /**
@@ -175,7 +177,7 @@ public final class Owners {
     private boolean isGateClosed(Route route) {
         ThreadSegment segment = route.segment;
         for (Frame frame = segment.frame(); frame != null; frame = frame.outer) {
-            if (frame.resident.loan().isBorrowed()) {
+            if (frame.resident.loan().isBorrowed() && !frame.resident.loan().hasLeft()) {
                 return false;
             }
         }
@@ -197,11 +199,6 @@ public final class Owners {
                         .mapToLong(chain::member)
                         .anyMatch(member ->
                                 member != local.self && local.view().shards().isDraining(member));
-    }
-
-    /** A transaction that waited at each of its objects would hold up all who queue for the earlier ones. */
-    private static boolean keepsMonitors(ThreadSegment segment) {
-        return segment.transaction() != null && segment.callChain().holdsAny();
     }
 
     private long use(Route route, ResidentObject found) {

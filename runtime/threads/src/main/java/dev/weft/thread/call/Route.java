@@ -3,12 +3,14 @@ package dev.weft.thread.call;
 import dev.weft.model.Ref;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.head.PendingCall;
+import dev.weft.thread.jvm.ThreadLocals;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.monitor.Monitors;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +51,7 @@ class Route extends PendingCall {
     private boolean hasLooked;
 
     /** How much of its time does not count as searching. */
-    private int idleMillis;
+    private long idleMillis;
 
     /** If the owner is this member: the object, with a use counted for the operation. Null if that is for a shard. */
     @Nullable
@@ -93,6 +95,27 @@ class Route extends PendingCall {
         return canUnwind && !Visits.needsItsThread(segment);
     }
 
+    /** As {@link #unwinds}, for a call or a wait of the innermost frame, which may unwind though its thread stays. */
+    final boolean unwindsFrame() {
+        return canUnwind
+                && !Objects.requireNonNull(segment.frame()).keepsStackForThread()
+                && segment.locks().held() <= 0
+                && !ThreadLocals.areInUse();
+    }
+
+    /**
+     * Its frame has become a {@link dev.weft.thread.state.Stub}, and has ended here. The operation is to find its object again, with that request.
+     *
+     * @param tailsAcceptedBy as in the stub
+     */
+    void goOnAs(byte[] request, long tailsAcceptedBy) {
+        payload = request;
+        frame = null;
+        delayed = false;
+        hasLooked = false;
+        idleMillis = (segment.loop().nanoTime() - sinceNanos) / Limits.MILLI;
+    }
+
     /** Whether a redirection brings the request back, so that its caller need not keep it for as long as the call lasts. */
     final boolean isEchoed() {
         return op == Op.INVOKE && payload.length <= LARGEST_ECHO_BYTES;
@@ -121,7 +144,7 @@ class Route extends PendingCall {
     /** Comes before each try to find the owner. */
     final void looks(long now) {
         if (hasLooked) {
-            idleMillis += (int) (Math.max(0, now - foundNanos - LONGEST_GAP_NANOS) / Limits.MILLI);
+            idleMillis += Math.max(0, now - foundNanos - LONGEST_GAP_NANOS) / Limits.MILLI;
         }
         hasLooked = true;
         foundNanos = now;

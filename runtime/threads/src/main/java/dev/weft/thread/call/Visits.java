@@ -24,11 +24,18 @@ public final class Visits {
     private final ThreadSegments segments;
     private final IncomingCalls incoming;
     private final Invocations invocations;
+    private final MovedFrames moved;
     private final ClassLoader loader;
     private final BooleanSupplier job = this::runJob;
     private final Runnable alone = this::runAlone;
 
-    public Visits(ThreadSegments segments, IncomingCalls incoming, Invocations invocations, ClassLoader loader) {
+    public Visits(
+            ThreadSegments segments,
+            IncomingCalls incoming,
+            Invocations invocations,
+            MovedFrames moved,
+            ClassLoader loader) {
+        this.moved = moved;
         this.loader = loader;
         this.segments = segments;
         this.incoming = incoming;
@@ -117,6 +124,9 @@ public final class Visits {
     private boolean rewind(ThreadSegment segment) {
         Frame frame = Objects.requireNonNull(segment.frame());
         Route call = (Route) frame.operation();
+        if (frame.resident.loan().isBorrowed() && moved.isStub(frame)) {
+            return !moved.end(frame) || finish(call);
+        }
         frame.beginRewinding();
         try {
             Reply reply = invocations.run(call);
@@ -127,6 +137,10 @@ public final class Visits {
         } catch (Throwable e) {
             call.thrown = e;
         }
+        return finish(call);
+    }
+
+    private boolean finish(Route call) {
         return !(call instanceof IncomingCalls.Incoming fromElsewhere) || incoming.finish(fromElsewhere);
     }
 

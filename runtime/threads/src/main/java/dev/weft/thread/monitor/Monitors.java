@@ -107,7 +107,7 @@ public final class Monitors {
     }
 
     /** A step: done once the segment is the holder. */
-    boolean take(ThreadSegment segment, ResidentObject resident) {
+    public boolean take(ThreadSegment segment, ResidentObject resident) {
         if (resident.holder() == null) {
             if (heldByStuckThread.test(resident.ref)) {
                 local.retryLater(segment); // held on an earlier owner, by a thread that may still run
@@ -194,12 +194,51 @@ public final class Monitors {
         }
     }
 
+    /**
+     * The waiter's object has gone home, so it stops waiting here, and leaves that many entries into the monitor. Returns what is left of its
+     * limit, or 0 if it has none.
+     */
+    public long depart(Wait wait, int holds) {
+        ThreadSegment segment = wait.segment;
+        try {
+            segment.await(() -> true); // it may have slept through a fault, or past its voucher
+        } finally {
+            try (var _ = local.loop.lock()) {
+                Monitor.leaveLine(segment);
+                segment.setReleasedMonitor(null);
+                for (int i = 0; i < holds; i++) {
+                    segment.callChain().pop(segment.monitorName(wait.resident));
+                }
+                if (wait.timer != null) {
+                    wait.timer.cancel();
+                }
+            }
+        }
+        return wait.nanos == 0 ? 0 : Math.max(1, wait.nanos - (local.loop.nanoTime() - wait.sinceNanos));
+    }
+
+    /**
+     * Part of a step, which takes back a {@link #depart} on the object's next owner. {@link #await} must follow.
+     *
+     * @param isInTime false if the waiter may have missed a notification. Its wait then ends, as any may in Java
+     */
+    public Wait rejoin(ThreadSegment segment, ResidentObject resident, int holds, long nanos, boolean isInTime) {
+        for (int i = 0; i < holds; i++) {
+            segment.callChain().push(local.self, segment.monitorName(resident));
+        }
+        Wait wait = new Wait(segment, resident, nanos);
+        wait.standInLine();
+        wait.timedOut = !isInTime;
+        return wait;
+    }
+
     /** One call of {@code Object.wait}. */
     public final class Wait {
         private final ThreadSegment segment;
         private final ResidentObject resident;
         private final long nanos;
         private Loop.@Nullable Timer timer;
+        private long sinceNanos;
         private boolean begun;
         private boolean timedOut;
         private boolean interrupted;
@@ -218,20 +257,25 @@ public final class Monitors {
             return interrupted;
         }
 
+        private void standInLine() {
+            begun = true;
+            segment.setReleasedMonitor(resident);
+            resident.putInLine(segment, nanos > 0 ? Place.TIMED_WAITING : Place.WAITING);
+            meters.awaits(segment);
+            if (nanos > 0) {
+                sinceNanos = local.loop.nanoTime();
+                timer = local.loop.schedule(Math.min(nanos, Long.MAX_VALUE / 4), () -> {
+                    timedOut = true;
+                    segment.wake();
+                });
+            }
+        }
+
         private boolean step() {
             if (!begun) {
-                begun = true;
-                segment.setReleasedMonitor(resident);
                 Causality.exchangeDepsOnExit(segment, resident);
                 free(segment, resident);
-                resident.putInLine(segment, nanos > 0 ? Place.TIMED_WAITING : Place.WAITING);
-                meters.awaits(segment);
-                if (nanos > 0) {
-                    timer = local.loop.schedule(Math.min(nanos, Long.MAX_VALUE / 4), () -> {
-                        timedOut = true;
-                        segment.wake();
-                    });
-                }
+                standInLine();
             }
             if (segment.place().isWaiting()) {
                 interrupted = segment.isInterrupted();
@@ -254,7 +298,7 @@ public final class Monitors {
     /** The segment's own thread or a {@link #reclaim} may be the first to find that it has died in {@code wait}. */
     private void endWaitOfDead(ThreadSegment segment) {
         ResidentObject resident = segment.releasedMonitor();
-        if (resident != null) {
+        if (resident != null && !resident.loan().hasLeft()) { // a stub runs no handler
             segment.setReleasedMonitor(null);
             residents.use(resident);
             withdraw(segment, resident);

@@ -14,6 +14,7 @@ public final class LoanMessages {
      * From the borrower of an object to its shard's primary: write this value, or take the object back.
      *
      * @param followed the open records that the value follows
+     * @param value for a return, its note
      */
     public record LoanWrite(long request, Ref ref, int term, boolean giveBack, byte[] followed, byte @Nullable [] value)
             implements Message {

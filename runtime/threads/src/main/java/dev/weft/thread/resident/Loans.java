@@ -25,11 +25,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Moves a shard without failing a thread. The log moves in one step. Each object that is in use stays on the old
- * primary, on loan, and saves through the new one until it falls idle; meanwhile the new primary redirects its callers.
+ * primary, on loan, and saves through the new one until it falls idle or {@code Movers} sends it home; meanwhile the new primary redirects its callers.
  * So an object has one owner and one log at any time.
  *
  * <p>The old primary is the <em>borrower</em>. A <em>stamp</em> is a record's place in its shard's log, which only the
@@ -59,7 +60,7 @@ public final class Loans {
         private final boolean giveBack;
         private int generation;
 
-        /** Null deletes the object. */
+        /** Null deletes the object. A return has its note here, if any. */
         private byte @Nullable [] state;
 
         private RecordSet followed = RecordSet.NONE;
@@ -97,6 +98,11 @@ public final class Loans {
         }
     }
 
+    /** What the primary does with the note of an object that has come home, before anybody can use that. */
+    public interface Homecoming {
+        void land(Ref ref, int shard, int term, byte[] note);
+    }
+
     private record Loan(int shard, int generation, long borrower, int term) {}
 
     private final LocalMember local;
@@ -111,6 +117,8 @@ public final class Loans {
     private final Map<Long, Long> goneAt = new HashMap<>();
 
     private BiFunction<Integer, Ref, RecordSet> beforeLentWrite = (_, _) -> RecordSet.NONE;
+    private Consumer<ResidentObject> onBorrowed = _ -> {};
+    private Homecoming onHomecoming = (_, _, _, _) -> {};
     private long lastRequest;
     private boolean retryDue;
 
@@ -137,6 +145,12 @@ public final class Loans {
     /** The action is given the shard and the key before the primary stores a borrower's write. It returns what that must also follow. */
     public void beforeLentWrite(BiFunction<Integer, Ref, RecordSet> action) {
         beforeLentWrite = action;
+    }
+
+    /** The first action is given each object that this node borrows, perhaps more than once. */
+    public void moveObjectsBy(Consumer<ResidentObject> borrowed, Homecoming cameHome) {
+        onBorrowed = borrowed;
+        onHomecoming = cameHome;
     }
 
     /** Who has an object of a shard that this node serves, or 0 if it is not on loan. */
@@ -172,6 +186,7 @@ public final class Loans {
         for (ResidentObject resident : residents.of(shard)) {
             if (resident.loan().isBorrowed()) {
                 addLoan(note, resident.ref, local.self, resident.term);
+                onBorrowed.accept(resident);
             }
         }
         return note;
@@ -279,8 +294,14 @@ public final class Loans {
     }
 
     public void giveBack(ResidentObject resident) {
+        giveBack(resident, Reply.EMPTY);
+    }
+
+    /** A note that is not empty goes to the primary's {@link Homecoming}, once at most. It is lost if the loan ends by a failover. */
+    public void giveBack(ResidentObject resident, byte[] note) {
         Request request = new Request(++lastRequest, resident, true, local.loop.nanoTime());
         request.followed = resident.deps();
+        request.state = note.length == 0 ? null : note;
         post(request);
     }
 
@@ -308,7 +329,7 @@ public final class Loans {
             return;
         }
         request.sentTo = primary;
-        byte[] value = request.state == null ? null : StoredValue.of(request.state);
+        byte[] value = request.state == null || request.giveBack ? request.state : StoredValue.of(request.state);
         local.send(
                 primary, new LoanWrite(request.number, resident.ref, resident.term, request.giveBack, followed, value));
     }
@@ -321,6 +342,9 @@ public final class Loans {
             if (current) {
                 residents.cameHome(write.ref(), shard, sets.arrive(write.followed()));
                 lent.remove(write.ref());
+                if (write.value() != null) {
+                    onHomecoming.land(write.ref(), shard, write.term(), write.value());
+                }
                 local.wakeStalled();
             }
             local.send(from, new LoanWritten(write.request(), local.serves(shard), Reply.EMPTY));

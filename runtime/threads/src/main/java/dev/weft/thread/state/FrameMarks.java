@@ -180,6 +180,12 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
         admitted &= ~fields;
     }
 
+    /** The call has nothing unsaved, and none of its code will run on this body again. */
+    final void forgetMarks() {
+        markSaved();
+        aliased = 0;
+    }
+
     /** All that the call has changed so far is saved. */
     public final void markSaved() {
         FrameFailure.noteChanges(frame());

@@ -1,5 +1,6 @@
 package dev.weft.thread.state;
 
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,24 @@ public final class ResidentLoan {
     /** Stands in for a missing part. Nothing writes to it. */
     static final ResidentLoan NONE = new ResidentLoan();
 
+    /**
+     * How far the object is on its way home with frames in it; see {@code Movers}.
+     *
+     * <pre>
+     * OPEN -> CLOSED -> OPEN                 newcomers, and frames that are to rewind, wait for it to fall quiet
+     * OPEN, CLOSED -> PACKING -> OPEN        nothing runs in it
+     *                 PACKING -> LEFT        its frames are stubs, and this instance is only what they point at
+     * </pre>
+     */
+    public enum Stage {
+        OPEN,
+        CLOSED,
+        PACKING,
+        LEFT
+    }
+
+    private Stage stage = Stage.OPEN;
+    private Map<Frame, Stub> stubs = Map.of();
     private @Nullable LoanedWrite unstamped;
     private boolean isAwaited;
 
@@ -47,5 +66,36 @@ public final class ResidentLoan {
     /** The object must be borrowed. */
     public static void setUnstamped(ResidentObject resident, @Nullable LoanedWrite newest) {
         Objects.requireNonNull(resident.loan).unstamped = newest;
+    }
+
+    /** The object must be borrowed. */
+    public static void setStage(ResidentObject resident, Stage next) {
+        Objects.requireNonNull(resident.loan).stage = next;
+    }
+
+    /** Also while it is being packed. */
+    public boolean isClosed() {
+        return stage == Stage.CLOSED || stage == Stage.PACKING;
+    }
+
+    public boolean isPacking() {
+        return stage == Stage.PACKING;
+    }
+
+    public boolean hasLeft() {
+        return stage == Stage.LEFT;
+    }
+
+    /** The object has gone home. With no body and no marks, nothing can be saved or undone in this instance. */
+    public static void leave(ResidentObject resident, Map<Frame, Stub> all) {
+        setStage(resident, Stage.LEFT);
+        Objects.requireNonNull(resident.loan).stubs = all;
+        resident.frames.all().forEach(Frame::forgetMarks);
+        resident.dropBody();
+    }
+
+    /** For a frame of an object that {@link #hasLeft}. */
+    public Stub stubOf(Frame frame) {
+        return Objects.requireNonNull(stubs.get(frame));
     }
 }

@@ -77,6 +77,11 @@ public abstract sealed class SegmentActivity extends SegmentLoading implements L
         return mounted;
     }
 
+    /** Whether its Java thread may be on a carrier. Under the lock. */
+    public final boolean mayBeRunning() {
+        return segment().thread != null && (mounted || segment().isOrdinary());
+    }
+
     final boolean isKeptOut() {
         return keptOut;
     }

@@ -1,0 +1,143 @@
+package dev.weft.thread.call;
+
+import dev.weft.model.Ref;
+import dev.weft.thread.api.Application;
+import dev.weft.thread.call.Resumption.Outcome;
+import dev.weft.thread.call.Resumption.Waiting;
+import dev.weft.thread.jvm.OutOfMemory;
+import dev.weft.thread.message.Op;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.monitor.Landing;
+import dev.weft.thread.monitor.Monitors;
+import dev.weft.thread.resident.ResidentObjects;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.ThreadSegment;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs each {@link Resumption} on its object's owner. It makes a frame that is as the stub's was, unwound and with its call or wait open, and
+ * then rewinds that as any other.
+ */
+public final class Resumptions {
+    private final Application app;
+    private final ResidentObjects residents;
+    private final Monitors monitors;
+    private final Entries entries;
+    private final Invocations invocations;
+    private final Calls calls;
+
+    /** Guarded by the loop lock. */
+    private final Map<Ref, Landing> landings = new HashMap<>();
+
+    public Resumptions(
+            Application app,
+            ResidentObjects residents,
+            Monitors monitors,
+            Entries entries,
+            Invocations invocations,
+            Calls calls) {
+        this.app = app;
+        this.residents = residents;
+        this.monitors = monitors;
+        this.entries = entries;
+        this.invocations = invocations;
+        this.calls = calls;
+    }
+
+    /** Under the lock, as is {@link #forget}. */
+    public void expect(Landing landing) {
+        landings.put(landing.resident.ref, landing);
+    }
+
+    public void forget(Landing landing) {
+        landings.remove(landing.resident.ref, landing);
+    }
+
+    /** As {@link Invocations#invoke}. Part of the method has run, so no error may say that the call had no effect: the thread fails instead. */
+    Reply run(Route call) {
+        try {
+            prepare(call, Resumption.read(call.takePayload()));
+        } catch (Throwable e) {
+            OutOfMemory.inRuntime(e);
+            fail(call, e);
+            call.thrown = e;
+            return invocations.leave(call);
+        }
+        Objects.requireNonNull(call.frame).beginRewinding();
+        return invocations.run(call);
+    }
+
+    static void fail(Route call, Throwable thrown) {
+        Throwable cause = thrown instanceof BodyMaker.Thrown ? thrown.getCause() : thrown;
+        String why = thrown instanceof Entries.Absent ? "the object has been deleted" : String.valueOf(cause);
+        try (var _ = call.segment.loop().lock()) {
+            call.segment.kill("its call in " + call.ref + " has moved, and could not be resumed: " + why);
+        }
+    }
+
+    private void prepare(Route call, Resumption request) {
+        ThreadSegment segment = call.segment;
+        Frame frame = enter(call);
+        Ref callee = request.awaited() instanceof Outcome outcome ? outcome.callee() : null;
+        Calls.Outgoing open = callee == null
+                ? calls.begin(segment, Op.WAIT, call.ref, Reply.EMPTY)
+                : calls.begin(segment, Op.INVOKE, callee, Reply.EMPTY);
+        open.canUnwind = call.canUnwind;
+        try {
+            Landing landing = request.awaited() instanceof Waiting waiting ? landingOf(frame, waiting) : null;
+            app.invoking().moving().unpack(frame, request.frame(), callee, landing == null ? null : landing.berth);
+            switch (request.awaited()) {
+                case Waiting waiting -> segment.await(() -> rejoin(open, frame.resident, waiting, landing));
+                case Outcome outcome -> {
+                    segment.enterCall();
+                    open.standHere();
+                    open.reply = Reply.done(outcome.reply());
+                }
+            }
+        } catch (Throwable e) {
+            frame.skipRewinding();
+            calls.end(open);
+            throw e;
+        }
+        call.isSynchronized = request.ownsHold();
+        call.holds = request.ownsHold();
+    }
+
+    /** An object that has been deleted is not made anew for a stub. */
+    private Frame enter(Route call) {
+        Route existing = new Route(call.segment, InvocationOps.INVOKE_EXISTING, call.ref, Reply.EMPTY, 0, 0);
+        existing.resident = call.resident;
+        try {
+            Frame frame = entries.begin(existing, false);
+            if (call.canUnwind) {
+                frame.allowUnwinding(call);
+            }
+            return frame;
+        } finally {
+            call.frame = existing.frame;
+        }
+    }
+
+    private @Nullable Landing landingOf(Frame frame, Waiting waiting) {
+        try (var _ = frame.segment.loop().lock()) {
+            Landing landing = landings.get(frame.ref());
+            return landing != null && landing.resident == frame.resident && landing.term == waiting.term()
+                    ? landing
+                    : null;
+        }
+    }
+
+    /** A step that is always done. */
+    private boolean rejoin(Calls.Outgoing open, ResidentObject resident, Waiting waiting, @Nullable Landing landing) {
+        boolean isInTime = landing != null && landing.admit(open.segment, waiting.ticket());
+        residents.use(resident);
+        open.resident = resident;
+        open.standHere();
+        open.wait = monitors.rejoin(open.segment, resident, waiting.holds(), waiting.nanos(), isInTime);
+        return true;
+    }
+}

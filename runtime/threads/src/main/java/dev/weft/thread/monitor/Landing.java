@@ -1,0 +1,70 @@
+package dev.weft.thread.monitor;
+
+import dev.weft.thread.api.Moving;
+import dev.weft.thread.state.Monitor;
+import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.ThreadSegment;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The waiters that are on their way to an object which has come home. A thread of the runtime's, the <em>usher</em>, has the monitor
+ * meanwhile. Guarded by the loop lock.
+ *
+ * <p>Invariant: a waiter that arrives while the usher holds the monitor has missed no notification. Any other is woken.
+ */
+public final class Landing {
+    public final ResidentObject resident;
+
+    /** Of the loan that has ended. */
+    public final int term;
+
+    public final Moving.@Nullable Berth berth;
+
+    /** By their tickets. */
+    private final @Nullable ThreadSegment[] arrived;
+
+    private int missing;
+    private @Nullable ThreadSegment usher;
+
+    public Landing(ResidentObject resident, int term, int waiters, Moving.@Nullable Berth berth) {
+        this.resident = resident;
+        this.term = term;
+        this.berth = berth;
+        this.arrived = new ThreadSegment[waiters];
+        this.missing = waiters;
+    }
+
+    public void setUsher(ThreadSegment holder) {
+        usher = holder;
+    }
+
+    public int missing() {
+        return missing;
+    }
+
+    /** Returns whether the waiter is in time. */
+    public boolean admit(ThreadSegment waiter, int ticket) {
+        if (usher == null || resident.holder() != usher || arrived[ticket] != null) {
+            return false;
+        }
+        arrived[ticket] = waiter;
+        if (--missing == 0) {
+            usher.wake();
+        }
+        return true;
+    }
+
+    /** Puts those that still wait into the order that they had, and admits no more. */
+    public void end() {
+        usher = null;
+        for (ThreadSegment waiter : arrived) {
+            if (waiter != null && waiter.awaitedMonitor() == resident) {
+                Monitor.Place place = waiter.place();
+                if (place.isWaiting()) {
+                    Monitor.leaveLine(waiter);
+                    resident.putInLine(waiter, place);
+                }
+            }
+        }
+    }
+}

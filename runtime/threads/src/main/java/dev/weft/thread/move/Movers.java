@@ -1,0 +1,354 @@
+package dev.weft.thread.move;
+
+import dev.weft.loop.Loop;
+import dev.weft.loop.log.LoopLog;
+import dev.weft.thread.api.Application;
+import dev.weft.thread.api.Moving;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.call.MovedFrames;
+import dev.weft.thread.lifecycle.Origin;
+import dev.weft.thread.message.CallChain;
+import dev.weft.thread.message.Reply;
+import dev.weft.thread.move.Destinations.Destination;
+import dev.weft.thread.move.Destinations.Sample;
+import dev.weft.thread.resident.Loans;
+import dev.weft.thread.resident.ResidentObjects;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ResidentLoan;
+import dev.weft.thread.state.ResidentLoan.Stage;
+import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.Stub;
+import dev.weft.thread.state.ThreadSegment;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+
+/**
+ * On the borrower: sends each borrowed object home as soon as nothing runs in it, and makes {@link Stub}s of its frames. Used under the loop
+ * lock, but for the packing, which one thread of the runtime's does for all objects in turn.
+ *
+ * <p>An object in which one thread follows another is <em>closed</em> for a moment, so that it falls quiet. One that the same thread keeps
+ * from look to look is not, since that would only hold others up.
+ */
+public final class Movers {
+    private static final Logger LOG = LoopLog.of(Movers.class);
+
+    private static final long FIRST_PAUSE_NANOS = 2 * Limits.MILLI;
+    private static final long LONGEST_PAUSE_NANOS = 1_000 * Limits.MILLI;
+
+    /** How long an object stays closed. It doubles each time that this is not enough, and the object then stays open for longer. */
+    private static final long FIRST_CLOSING_NANOS = 25 * Limits.MILLI;
+
+    private static final long LONGEST_CLOSING_NANOS = 400 * Limits.MILLI;
+    private static final int OPEN_PER_CLOSED = 4;
+
+    /** The packer lets the waiters of so many objects set out before it goes on. */
+    private static final int OBJECTS_PER_TURN = 16;
+
+    /** One loan's way home. It has one of a timer, a place in the packer's queue, and a question to its destination. */
+    private final class Move {
+        final ResidentObject resident;
+
+        /** What the last look has found. */
+        @Nullable
+        Obstacle obstacle;
+
+        /** What the last packing has found. It stands while its frame does. */
+        @Nullable
+        Refusal refusal;
+
+        long pauseNanos = FIRST_PAUSE_NANOS;
+        long closingNanos = FIRST_CLOSING_NANOS;
+        long closedSinceNanos;
+
+        Move(ResidentObject resident) {
+            this.resident = resident;
+        }
+
+        boolean isOver() {
+            return resident.isDiscarded()
+                    || resident.loan().hasLeft()
+                    || residents.get(resident.ref) != resident
+                    || local.expelled() != null;
+        }
+    }
+
+    private record Refusal(Frame frame, Object locals, Destination destination, Obstacle obstacle) {
+        @SuppressWarnings("ReferenceEquality") // a frame that has run since has saved new ones
+        boolean stands(Destination now) {
+            return destination == now
+                    && frame.resident.frames.contains(frame)
+                    && frame.isUnwound()
+                    && frame.savedLocals() == locals;
+        }
+    }
+
+    private final LocalMember local;
+    private final Loop loop;
+    private final Application app;
+    private final ResidentObjects residents;
+    private final Loans loans;
+    private final Origin origin;
+    private final Destinations destinations;
+    private final Map<ResidentObject, Move> moves = new LinkedHashMap<>();
+
+    /** Those that were quiet at their last look. Closed ones go first. */
+    private final ArrayDeque<Move> quiet = new ArrayDeque<>();
+
+    private boolean hasPacker;
+
+    Movers(
+            LocalMember local,
+            Application app,
+            ResidentObjects residents,
+            Loans loans,
+            Origin origin,
+            Destinations destinations) {
+        this.local = local;
+        this.loop = local.loop;
+        this.app = app;
+        this.residents = residents;
+        this.loans = loans;
+        this.origin = origin;
+        this.destinations = destinations;
+    }
+
+    /** The object is on loan to this node. May be called again. */
+    @SuppressWarnings("ReferenceEquality") // there is one that moves nothing
+    void borrowed(ResidentObject resident) {
+        Move move = new Move(resident);
+        if (app.invoking().moving() != Moving.NONE && moves.putIfAbsent(resident, move) == null) {
+            lookAfter(move, FIRST_PAUSE_NANOS);
+        }
+    }
+
+    /** What keeps each borrowed object here now, for those that something does. */
+    public Map<ResidentObject, Obstacle> obstacles() {
+        Map<ResidentObject, Obstacle> found = new LinkedHashMap<>();
+        for (Move move : moves.values()) {
+            Obstacle obstacle = move.isOver() ? null : maybeObstacle(move);
+            if (obstacle != null) {
+                found.put(move.resident, obstacle);
+            }
+        }
+        return found;
+    }
+
+    private @Nullable Obstacle maybeObstacle(Move move) {
+        Refusal refusal = move.refusal;
+        return refusal != null && refusal.stands(destinations.of(move.resident.shard))
+                ? refusal.obstacle
+                : Obstacle.maybeIn(move.resident);
+    }
+
+    // Waiting for a quiet moment
+
+    private void lookAfter(Move move, long nanos) {
+        loop.schedule(nanos, () -> look(move));
+    }
+
+    private void lookLater(Move move) {
+        lookAfter(move, move.pauseNanos);
+        move.pauseNanos = Math.min(2 * move.pauseNanos, LONGEST_PAUSE_NANOS);
+    }
+
+    private void look(Move move) {
+        if (!isReady(move)) {
+            return;
+        }
+        if (move.resident.loan().isClosed()) {
+            quiet.addFirst(move);
+        } else {
+            quiet.addLast(move);
+        }
+        startPacker();
+    }
+
+    /** Whether the object can be packed now. If not, this has seen to its next look. */
+    private boolean isReady(Move move) {
+        if (move.isOver()) {
+            moves.remove(move.resident);
+            open(move);
+            return false;
+        }
+        Destination destination = destinations.of(move.resident.shard);
+        if (!destination.isKnown()) {
+            open(move);
+            destinations.ask(destination, () -> lookLater(move));
+            return false;
+        }
+        Obstacle last = move.obstacle;
+        Obstacle obstacle = maybeObstacle(move);
+        move.obstacle = obstacle;
+        if (obstacle != null && !obstacle.equals(last)) {
+            LOG.debug("{} stays for now: {}", move.resident.ref, obstacle.why());
+        }
+        if (obstacle != null && move.resident.loan().isClosed()) {
+            lookWhileClosed(move);
+        } else if (obstacle != null && last != null && (obstacle.thread() == null || !obstacle.equals(last))) {
+            move.closedSinceNanos = loop.nanoTime();
+            ResidentLoan.setStage(move.resident, Stage.CLOSED);
+            lookAfter(move, Limits.MILLI);
+        } else if (obstacle != null) {
+            lookLater(move);
+        }
+        return obstacle == null;
+    }
+
+    private void lookWhileClosed(Move move) {
+        if (loop.nanoTime() - move.closedSinceNanos < move.closingNanos) {
+            lookAfter(move, Limits.MILLI + (loop.nanoTime() - move.closedSinceNanos) / 8);
+            return;
+        }
+        open(move);
+        lookAfter(move, OPEN_PER_CLOSED * move.closingNanos);
+        move.closingNanos = Math.min(2 * move.closingNanos, LONGEST_CLOSING_NANOS);
+    }
+
+    private void open(Move move) {
+        if (move.resident.loan().isClosed()) {
+            ResidentLoan.setStage(move.resident, Stage.OPEN);
+            wakeAllAt(move.resident);
+        }
+    }
+
+    private void wakeAllAt(ResidentObject resident) {
+        resident.wakeSleepers();
+        if (resident.loan().isAwaited()) {
+            local.wakeStalled();
+        }
+    }
+
+    // Packing
+
+    private void startPacker() {
+        if (!hasPacker && !quiet.isEmpty() && local.expelled() == null) {
+            hasPacker = true;
+            origin.startInternal(this::packAll);
+        }
+    }
+
+    private void packAll(ThreadSegment packer) {
+        try {
+            for (int count = 1; packNext(packer); count++) {
+                if (count % OBJECTS_PER_TURN == 0) {
+                    Thread.yield();
+                }
+            }
+        } finally {
+            try (var _ = loop.lock()) {
+                hasPacker = false;
+                startPacker();
+            }
+        }
+    }
+
+    /** False if none is left. */
+    private boolean packNext(ThreadSegment packer) {
+        Move move;
+        List<Frame> frames;
+        int departures;
+        try (var _ = loop.lock()) {
+            move = packer.isDead() ? null : quiet.poll();
+            if (move == null || !isReady(move)) {
+                return move != null;
+            }
+            ResidentLoan.setStage(move.resident, Stage.PACKING);
+            frames = move.resident.frames.all().reversed();
+            departures = move.resident.frames.departures();
+        }
+        Moving.Packed packed = null;
+        Moving.Unmovable refusal = null;
+        try {
+            packed = app.invoking().moving().pack(frames, Obstacle::waits);
+        } catch (Moving.Unmovable e) {
+            refusal = e;
+        } finally {
+            try (var _ = loop.lock()) {
+                // Only a visit that passes no gate, as a task's does, can have come meanwhile.
+                boolean isAsItWas = !move.isOver()
+                        && move.resident.frames.departures() == departures
+                        && Obstacle.maybeIn(move.resident) == null;
+                if (isAsItWas && refusal != null) {
+                    refuse(move, refusal.frame, String.valueOf(refusal.getMessage()));
+                }
+                if (!(isAsItWas && packed != null && tryToLeave(move, frames, packed))) {
+                    open(move);
+                    lookLater(move);
+                }
+            }
+        }
+        return true;
+    }
+
+    private void refuse(Move move, Frame frame, String why) {
+        move.obstacle = new Obstacle(frame.segment, why);
+        move.refusal = new Refusal(frame, frame.savedLocals(), destinations.of(move.resident.shard), move.obstacle);
+    }
+
+    // Leaving
+
+    private boolean tryToLeave(Move move, List<Frame> frames, Moving.Packed packed) {
+        ResidentObject resident = move.resident;
+        Destination destination = destinations.of(resident.shard);
+        List<ThreadSegment> waiters = resident.waiters(Integer.MAX_VALUE);
+        Map<ThreadSegment, Integer> tickets = new HashMap<>();
+        waiters.forEach(waiter -> tickets.put(waiter, tickets.size()));
+        Map<Frame, Stub> stubs = new HashMap<>();
+        Frame edited = null;
+        for (int i = 0; i < frames.size(); i++) {
+            Frame frame = frames.get(i);
+            Moving.PackedFrame bytes = packed.frames().get(i);
+            int holds = bytes.blocks() + (MovedFrames.ownsHold(frame) ? 1 : 0);
+            if (holds != (Obstacle.waits(frame) ? entriesFor(frame) : 0)) {
+                refuse(move, frame, "it waits on a monitor that another of its frames has taken");
+                return false;
+            }
+            edited = destinations.accepts(destination, new Sample(resident.ref, bytes.bytes())) ? edited : frame;
+            int ticket = Obstacle.waits(frame) ? Objects.requireNonNull(tickets.get(frame.segment)) : Stub.NO_TICKET;
+            stubs.put(frame, new Stub(bytes.bytes(), bytes.blocks(), ticket, tailsAcceptedBy(destination, frame)));
+        }
+        if (!destination.isKnown()) {
+            return false;
+        }
+        if (edited != null) {
+            refuse(move, edited, "its method has been edited on " + local.nameOf(destination.member));
+            return false;
+        }
+        LOG.debug("{} goes home, and leaves {} stubs", resident.ref, stubs.size());
+        moves.remove(resident);
+        residents.forget(resident);
+        loans.giveBack(resident, waiters.isEmpty() ? Reply.EMPTY : Landings.note(waiters.size(), packed.shared()));
+        ResidentLoan.leave(resident, stubs);
+        waiters.forEach(ThreadSegment::wake);
+        wakeAllAt(resident);
+        return true;
+    }
+
+    /** How often the frame's thread has entered its object's monitor. */
+    private static long entriesFor(Frame frame) {
+        CallChain chain = frame.segment.callChain();
+        long monitor = frame.segment.monitorName(frame.resident);
+        return IntStream.range(0, chain.size())
+                .filter(entry -> chain.monitor(entry) == monitor)
+                .count();
+    }
+
+    /** Tails that it refuses stay here, and wait for the frame's result. */
+    private long tailsAcceptedBy(Destination destination, Frame frame) {
+        if (app.invoking().tails().canFinishOn(destination.member)) {
+            return destination.member;
+        }
+        long refused = MovedFrames.tailsOf(frame).stream()
+                .filter(tail -> !destinations.accepts(destination, new Sample(tail.object(), tail.frame())))
+                .count();
+        return refused == 0 ? destination.member : 0;
+    }
+}

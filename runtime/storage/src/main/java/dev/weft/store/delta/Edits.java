@@ -1,5 +1,8 @@
 package dev.weft.store.delta;
 
+import static dev.weft.jdk.RawBytes.get64;
+import static dev.weft.jdk.RawBytes.FIRST_BYTE;
+import dev.weft.jdk.RawBytes;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.Out;
 import java.util.Arrays;
@@ -59,20 +62,18 @@ public final class Edits {
     /** The same, from the value that the array begins with. */
     public boolean between(byte[] before, int length, byte[] after) {
         size = 0;
-        if (length != after.length || length > MAX_BYTES) {
+        if (length != after.length || length > MAX_BYTES || length > before.length) {
             return false;
         }
-        for (int at = 0; at < length; at += Long.BYTES) {
-            int same = Arrays.mismatch(before, at, length, after, at, length);
-            if (same < 0) {
-                break;
-            }
-            int first = at + same;
-            at = first & ~COUNT_MASK;
+        for (int at = nextDifference(before, after, 0, length); at < length; at = nextDifference(before, after, at + Long.BYTES, length)) {
             long word = word(after, length, at);
-            // A record is logged about ten times, and a changed number mostly keeps its high bytes.
-            int end = at + Long.BYTES - Long.numberOfLeadingZeros(word ^ word(before, length, at)) / Byte.SIZE;
-            add(first, word >>> ((first - at) * Byte.SIZE), end - first);
+            long difference = word ^ word(before, length, at);
+            if (difference != 0) {
+                // A record is logged about ten times, and a changed number mostly keeps its high bytes.
+                int first = Long.numberOfTrailingZeros(difference) / Byte.SIZE;
+                int end = Long.BYTES - Long.numberOfLeadingZeros(difference) / Byte.SIZE;
+                add(at + first, word >>> (first * Byte.SIZE), end - first);
+            }
             if (length > SMALL_BYTES && size > length / 8) {
                 return false;
             }
@@ -80,10 +81,31 @@ public final class Edits {
         return true;
     }
 
+    /** The first word from that one on that differs, or that reaches past the length, which both arrays have. */
+    private static int nextDifference(byte[] one, byte[] other, int from, int length) {
+        long at = FIRST_BYTE + from;
+        long last = FIRST_BYTE + length - Long.BYTES;
+        while (at + 3 * Long.BYTES <= last
+                && ((get64(one, at) ^ get64(other, at))
+                                | (get64(one, at + Long.BYTES) ^ get64(other, at + Long.BYTES))
+                                | (get64(one, at + 2 * Long.BYTES) ^ get64(other, at + 2 * Long.BYTES))
+                                | (get64(one, at + 3 * Long.BYTES) ^ get64(other, at + 3 * Long.BYTES)))
+                        == 0) {
+            at += 4 * Long.BYTES;
+        }
+        while (at <= last && get64(one, at) == get64(other, at)) {
+            at += Long.BYTES;
+        }
+        return (int) (at - FIRST_BYTE);
+    }
+
     /** The word at that offset of a value that ends at {@code length}, with zeros past that. */
     public static long word(byte[] value, int length, int at) {
         if (at <= length - Long.BYTES) {
             return Bytes.i64(value, at);
+        }
+        if (length >= Long.BYTES && at < length) {
+            return Bytes.i64(value, length - Long.BYTES) >>> ((at + Long.BYTES - length) * Byte.SIZE);
         }
         long word = 0;
         for (int i = length - 1; i >= at; i--) {
@@ -133,7 +155,7 @@ public final class Edits {
 
     /** The head of the edit that starts there. One that does not fit its input, its word or the value is an IllegalArgumentException. */
     public static int head(byte[] edits, int at, int end, int valueLength) {
-        int head = at + HEAD_BYTES > end ? -1 : (edits[at] & 0xFF) | (edits[at + 1] & 0xFF) << Byte.SIZE;
+        int head = at < 0 || at > end - HEAD_BYTES || end > edits.length ? -1 : checkedHead(edits, at);
         int offset = head >>> COUNT_BITS;
         int count = (head & COUNT_MASK) + 1;
         if (at + HEAD_BYTES + count > end
@@ -144,7 +166,12 @@ public final class Edits {
         return head;
     }
 
-    public static int offset(int head) {
+    /** As {@link #head}, for an edit that has passed that. */
+public static int checkedHead(byte[] edits, int at) {
+ return (int) RawBytes.get16(edits, FIRST_BYTE + at) & 0xFFFF;
+}
+
+public static int offset(int head) {
         return head >>> COUNT_BITS;
     }
 

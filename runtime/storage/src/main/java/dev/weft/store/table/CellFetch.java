@@ -1,5 +1,6 @@
 package dev.weft.store.table;
 
+import dev.weft.jdk.RawBytes;
 import java.nio.ByteBuffer;
 
 /**
@@ -10,26 +11,23 @@ import java.nio.ByteBuffer;
 final class CellFetch {
     static final int MOST = 64;
 
-    private final ByteBuffer[] blocks = new ByteBuffer[MOST];
-    private final int[] firsts = new int[MOST];
-    private final int[] lasts = new int[MOST];
+    private final long[] firsts = new long[MOST];
+    private final long[] lasts = new long[MOST];
     private int size;
 
     @SuppressWarnings("unused") // keeps the compiler from dropping the reads
     private int sink;
 
     /** At most {@link #MOST} times before each {@link #fetch}. */
-    void add(ByteBuffer block, int offset, int cellBytes) {
-
-        blocks[size] = block;
-        firsts[size] = offset;
-        lasts[size++] = offset + cellBytes - 1;
+    void add(long place, int cellBytes) {
+        firsts[size] = place;
+        lasts[size++] = place + cellBytes - 1;
     }
 
     void fetch() {
         int sum = 0;
         for (int i = 0; i < size; i++) {
-            sum += blocks[i].get(firsts[i]) + blocks[i].get(lasts[i]);
+            sum += (int) (RawBytes.get8(null, firsts[i]) + RawBytes.get8(null, lasts[i]));
         }
         sink = sum;
         size = 0;

@@ -1,5 +1,6 @@
 package dev.weft.store.table;
 
+import dev.weft.jdk.RawBytes;
 import dev.weft.store.delta.Rope;
 import dev.weft.store.delta.Slice;
 import dev.weft.store.memory.MemoryBudget;
@@ -60,7 +61,7 @@ final class CellHeap {
     private final Mover mover;
     private final @Nullable Slab[] slabs = new Slab[LARGE];
     private final List<Large> large = new ArrayList<>();
-    private final Cell moving = new Cell();
+    
     private long heapBytes;
 
     /** How much more its cells would take at their full sizes. */
@@ -97,42 +98,49 @@ final class CellHeap {
         return large.get(address & INDEX_MASK);
     }
 
-    /** Copies a small entry into the working cell, and returns its pattern. */
-    Patterns.Pattern load(int address, Cell into) {
-        slab(address).read(address & INDEX_MASK, into);
-        return patterns.get(into.patternNumber());
+    /** The raw address of a small entry. */
+    long place(int address) {
+        return slab(address).place(address & INDEX_MASK);
+    }
+
+    /** How much a small entry may take where it is. */
+    static int room(int address) {
+        return SIZES[address >>> INDEX_BITS];
     }
 
     void expect(int address, CellFetch fetch) {
         if (address != 0 && !isLarge(address)) {
-            slab(address).expect(address & INDEX_MASK, fetch);
+            fetch.add(place(address), room(address));
         }
     }
 
-    /** Writes a cell back that an edit has changed. False, with nothing written, if it has outgrown its place. */
-    boolean overwrite(int address, byte[] cell, int size) {
-        Slab slab = slab(address);
-        boolean fits = size <= slab.cellBytes;
-        if (fits) {
-            slab.write(address & INDEX_MASK, cell, size);
+    /**
+     * Gives a cell a new value. False, with nothing written, if that needs another place. Its place may be a little too large, since a
+     * length that has changed will change again.
+     */
+    boolean replace(int address, int fullBefore, CellDraft cell) {
+        int room = room(address);
+        if (cell.size() > room || room > roomy(cell.size()) + GRAIN) {
+            return false;
         }
-        return fits;
-    }
-
-    /** The same for a cell that has a new value. Its place may be a little too large, since a length that has changed will change again. */
-    boolean replace(int address, int fullBefore, Cell cell, int size) {
-        boolean stays = slab(address).cellBytes <= roomy(size) + GRAIN && overwrite(address, cell.bytes, size);
-        if (stays && cell.fullSize() != fullBefore) {
+        cell.copyTo(place(address));
+        if (cell.fullSize() != fullBefore) {
             countSpared(spared(address, cell.fullSize()) - spared(address, fullBefore));
         }
-        return stays;
+        return true;
     }
 
-    /** Returns its address. A cell that has changed before gets room to grow. */
-    int add(Cell cell, int size, boolean hasChanged) {
-        int address = newCell(hasChanged ? Math.min(roomy(size), cell.fullSize()) : size);
-        slab(address).write(address & INDEX_MASK, cell.bytes, size);
-        countSpared(spared(address, cell.fullSize()));
+    /** Returns its address. */
+    int add(CellDraft cell, boolean hasChanged) {
+        int address = makeRoom(cell.size(), cell.fullSize(), hasChanged);
+        cell.copyTo(place(address));
+        return address;
+    }
+
+    /** Gives an address, which the caller must fill. A cell that has changed before gets room to grow. */
+    int makeRoom(int size, int fullSize, boolean hasChanged) {
+        int address = newCell(hasChanged ? Math.min(roomy(size), fullSize) : size);
+        countSpared(spared(address, fullSize));
         return address;
     }
 
@@ -188,9 +196,9 @@ final class CellHeap {
         Slab slab = slab(address);
         int last = slab.size() - 1;
         if (index < last) {
-            slab.read(last, moving);
-            slab.write(index, moving.bytes, slab.cellBytes);
-            mover.moved(moving.hash(), address - index + last, address);
+            long hole = slab.place(index);
+            RawBytes.copy(null, slab.place(last), null, hole, slab.cellBytes);
+            mover.moved(Cell.hashAt(hole), address - index + last, address);
         }
         slab.pop();
     }

@@ -15,11 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One key's place in a {@link Table}. After a seek it is good for reading, and then for one change, which gives the entry a version.
- * A change that throws has changed nothing. A small entry passes through reused buffers, so none of this allocates.
+ * A change that throws has changed nothing. A small entry is read and edited where it lies, so none of this allocates.
  */
 @SuppressWarnings("NullAway.Init") // a seek sets them
 public final class Cursor implements Delta.Follower {
     private final Cell cell = new Cell();
+private final CellDraft newCell = new CellDraft();
     private final Out draft = new Out(0);
     private final In view = new In(Bytes.NONE);
 
@@ -73,9 +74,7 @@ public final class Cursor implements Delta.Follower {
     Cursor at(Table in, int itsAddress) {
         table = in;
         address = itsAddress;
-        if (!CellHeap.isLarge(itsAddress)) {
-            pattern = in.cells.load(itsAddress, cell);
-        }
+        view();
         return this;
     }
 
@@ -93,11 +92,16 @@ public final class Cursor implements Delta.Follower {
     private boolean take(int itsSlot) {
         slot = itsSlot;
         address = itsSlot < 0 ? 0 : bucket.address(itsSlot);
-        if (address != 0 && !CellHeap.isLarge(address)) {
-            pattern = table.cells.load(address, cell);
-        }
-        return address != 0;
-    }
+        view();
+return address != 0;
+}
+
+private void view() {
+ if (address != 0 && !CellHeap.isLarge(address)) {
+   CellHeap cells = table.cells;
+   pattern = cells.patterns.get(cell.view(cells.place(address)));
+ }
+}
 
     // What follows needs an entry to have been found.
 
@@ -169,10 +173,13 @@ public final class Cursor implements Delta.Follower {
             put(version, whole, 0, whole.length, true);
             return;
         }
-        int size = cell.edit(pattern, version, record, from, to);
-        if (!table.cells.overwrite(address, cell.bytes, size)) {
-            moveTo(table.cells.add(cell, size, true), cell.fullSize());
+        int size = cell.sizeAfter(record, from, to);
+        if (size > CellHeap.room(address)) {
+            int larger = table.cells.makeRoom(size, cell.fullSize(), true);
+            cell.moveTo(table.cells.place(larger));
+            moveTo(larger, cell.fullSize());
         }
+        cell.edit(pattern, version, record, from, to);
     }
 
     /** Applies a {@link dev.weft.store.delta.Patch}. */
@@ -211,9 +218,10 @@ public final class Cursor implements Delta.Follower {
         } else {
             int fullBefore = cell.fullSize();
             table.count(0, length - cell.valueLength());
-            int size = cell.pack(pattern, version, next, at, length);
-            if (!table.cells.replace(address, fullBefore, cell, size)) {
-                moveTo(table.cells.add(cell, size, true), fullBefore);
+            cell.lendKey(newCell);
+            newCell.pack(pattern, version, next, at, length);
+            if (!table.cells.replace(address, fullBefore, newCell)) {
+                moveTo(table.cells.add(newCell, true), fullBefore);
             }
         }
     }
@@ -249,8 +257,9 @@ public final class Cursor implements Delta.Follower {
 
     private int addCell(long version, byte[] key, int keyAt, int keyLength, byte[] first, int at, int length) {
         pattern = table.cells.patterns.find(key, keyAt, keyLength, first, at, length);
-        cell.begin(hash, pattern, key, keyAt, keyLength);
-        return table.cells.add(cell, cell.pack(pattern, version, first, at, length), false);
+        newCell.begin(hash, pattern, key, keyAt, keyLength);
+newCell.pack(pattern, version, first, at, length);
+return table.cells.add(newCell, false);
     }
 
     private void moveTo(int newAddress, int fullBefore) {

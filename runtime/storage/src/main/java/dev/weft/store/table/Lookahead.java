@@ -8,9 +8,9 @@ public final class Lookahead {
     private static final int MOST = CellFetch.MOST;
 
     private final Table[] tables = new Table[MOST];
-    private final Bucket[] buckets = new Bucket[MOST];
+    
     private final int[] hashes = new int[MOST];
-    private final int[] addresses = new int[MOST];
+    
     private final CellFetch cells = new CellFetch();
     private int size;
 
@@ -35,18 +35,15 @@ public final class Lookahead {
 
     private void fetchAll() {
         long sum = 0;
-        for (int i = 0; i < size; i++) {
-            buckets[i] = tables[i].bucket(hashes[i]);
+        int count = size;
+        for (int i = 0; i < count; i++) {
+            sum += tables[i].bucket(hashes[i]).touch(hashes[i]);
         }
-        for (int i = 0; i < size; i++) {
-            sum += buckets[i].touch(hashes[i]);
-        }
-        for (int i = 0; i < size; i++) {
-            int slot = buckets[i].first(hashes[i]);
-            addresses[i] = slot < 0 ? 0 : buckets[i].address(slot);
-        }
-        for (int i = 0; i < size; i++) {
-            tables[i].cells.expect(addresses[i], cells);
+        for (int i = 0; i < count; i++) {
+            Table table = tables[i];
+            Bucket bucket = table.bucket(hashes[i]);
+            int slot = bucket.first(hashes[i]);
+            table.cells.expect(slot < 0 ? 0 : bucket.address(slot), cells);
         }
         cells.fetch();
 

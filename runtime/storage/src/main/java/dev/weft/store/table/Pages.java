@@ -1,5 +1,9 @@
 package dev.weft.store.table;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
 import dev.weft.store.memory.MemoryBudget;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -14,13 +18,15 @@ public final class Pages {
 
     private static final int MAX_BLOCK_PAGES = 256;
 
-    /** A range of a block. */
-    record Page(ByteBuffer block, int offset) {}
-
     /** One for all the tables, so that it stays in the processor's cache. */
     final Patterns patterns = new Patterns();
 
-    private final ArrayDeque<Page> free = new ArrayDeque<>();
+    /** The memory lasts for as long as these do. */
+@SuppressWarnings("ModifiedButNotUsed")
+private final List<ByteBuffer> blocks = new ArrayList<>();
+
+/** Raw addresses. The last is taken first. */
+private final LongArrayList free = new LongArrayList();
     private int count;
     private long heapBytes;
     private long sparedBytes;
@@ -37,20 +43,23 @@ public final class Pages {
         return bytesSpokenFor() >= crowdedFromBytes;
     }
 
-    synchronized Page take() {
+    /** Gives a page's raw address. There is a word to spare after each block, for {@link Cell}. */
+    synchronized long take() {
         if (free.isEmpty()) {
             int pages = Math.clamp(count / 8, 1, MAX_BLOCK_PAGES);
-            ByteBuffer block = ByteBuffer.allocateDirect(pages * BYTES).order(ByteOrder.LITTLE_ENDIAN);
-            for (int i = 0; i < pages; i++) {
-                free.add(new Page(block, i * BYTES));
+            ByteBuffer block = ByteBuffer.allocateDirect(pages * BYTES + Long.BYTES);
+            blocks.add(block);
+            long start = MemorySegment.ofBuffer(block).address();
+            for (int i = pages - 1; i >= 0; i--) {
+                free.add(start + (long) i * BYTES);
             }
             count += pages;
         }
-        return free.removeFirst();
+        return free.popLong();
     }
 
-    synchronized void giveBack(Page page) {
-        free.addFirst(page);
+    synchronized void giveBack(long page) {
+        free.add(page);
     }
 
     synchronized void countInHeap(long more) {

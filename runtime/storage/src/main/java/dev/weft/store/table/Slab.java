@@ -10,10 +10,9 @@ final class Slab {
     private final Pages pages;
     private final int cellsPerPage;
 
-    /** Its pages, with no object to follow for each. */
-    private ByteBuffer[] blocks = new ByteBuffer[1];
+    /** The raw addresses of its pages. */
+    private long[] starts = new long[1];
 
-    private int[] offsets = new int[1];
     private int pageCount;
     private int size;
 
@@ -35,13 +34,11 @@ final class Slab {
     /** Adds a cell that holds anything, and returns its index. */
     int push() {
         if (size == pageCount * cellsPerPage) {
-            if (pageCount == blocks.length) {
-                blocks = Arrays.copyOf(blocks, 2 * pageCount);
-                offsets = Arrays.copyOf(offsets, 2 * pageCount);
+            if (pageCount == starts.length) {
+                starts = Arrays.copyOf(starts, 2 * pageCount);
             }
-            Pages.Page page = pages.take();
-            blocks[pageCount] = page.block();
-            offsets[pageCount++] = page.offset();
+            starts[pageCount] = pages.take();
+            pageCount++;
         }
         return size++;
     }
@@ -59,28 +56,13 @@ final class Slab {
         }
     }
 
-    /** Makes the working cell a copy of that one. */
-    void read(int index, Cell into) {
+    /** The cell's raw address. */
+    long place(int index) {
         int page = index / cellsPerPage;
-        into.load(blocks[page], offset(page, index), cellBytes);
-    }
-
-    void write(int index, byte[] from, int length) {
-        int page = index / cellsPerPage;
-        blocks[page].put(offset(page, index), from, 0, length);
-    }
-
-    void expect(int index, CellFetch fetch) {
-        int page = index / cellsPerPage;
-        fetch.add(blocks[page], offset(page, index), cellBytes);
-    }
-
-    private int offset(int page, int index) {
-        return offsets[page] + (index - page * cellsPerPage) * cellBytes;
+        return starts[page] + (long) (index - page * cellsPerPage) * cellBytes;
     }
 
     private void giveBackPage() {
-        pageCount--;
-        pages.giveBack(new Pages.Page(blocks[pageCount], offsets[pageCount]));
+        pages.giveBack(starts[--pageCount]);
     }
 }

@@ -2,9 +2,9 @@ package dev.weft.values.reflect;
 
 import dev.weft.jdk.JdkAccess;
 import dev.weft.jdk.JdkMethod;
+import dev.weft.jdk.RawBytes;
 import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Field;
-import java.nio.ByteOrder;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -12,61 +12,29 @@ import org.jspecify.annotations.Nullable;
  * Reads and writes the insides of objects by their offsets. The handles are constants, so each call compiles to one
  * access. Nothing is checked here: callers answer for types and bounds, and most should use a {@link FieldSlot}.
  */
-public final class RawMemory {
+public final class RawMemory extends RawBytes {
     /** In place of a width: one byte, of which only the lowest bit counts. */
     static final int BOOLEAN = 0;
 
-    private static final Object UNSAFE = Objects.requireNonNull(JdkMethod.GET_UNSAFE.call());
     private static final MethodHandle GET_REFERENCE = bound(JdkMethod.GET_REFERENCE);
     private static final MethodHandle PUT_REFERENCE = bound(JdkMethod.PUT_REFERENCE);
-    private static final MethodHandle GET_LONG = bound(JdkMethod.GET_LONG);
-    private static final MethodHandle PUT_LONG = bound(JdkMethod.PUT_LONG);
-    private static final MethodHandle GET_INT = bound(JdkMethod.GET_INT);
-    private static final MethodHandle PUT_INT = bound(JdkMethod.PUT_INT);
-    private static final MethodHandle GET_SHORT = bound(JdkMethod.GET_SHORT);
-    private static final MethodHandle PUT_SHORT = bound(JdkMethod.PUT_SHORT);
-    private static final MethodHandle GET_BYTE = bound(JdkMethod.GET_BYTE);
-    private static final MethodHandle PUT_BYTE = bound(JdkMethod.PUT_BYTE);
     private static final MethodHandle SWAP_LONG = bound(JdkMethod.SWAP_LONG);
     private static final MethodHandle SWAP_INT = bound(JdkMethod.SWAP_INT);
     private static final MethodHandle SWAP_SHORT = bound(JdkMethod.SWAP_SHORT);
     private static final MethodHandle SWAP_BYTE = bound(JdkMethod.SWAP_BYTE);
     private static final MethodHandle SWAP_REFERENCE = bound(JdkMethod.SWAP_REFERENCE);
-    private static final MethodHandle COPY = bound(JdkMethod.COPY);
     private static final MethodHandle ALLOCATE = bound(JdkMethod.ALLOCATE);
     private static final MethodHandle NEW_ALLOCATOR =
             JdkMethod.NEW_ALLOCATOR.handle().bindTo(JdkAccess.LOOKUP);
     private static final MethodHandle ALLOCATE_WITH = JdkMethod.ALLOCATE_WITH.handle();
     private static final MethodHandle FIELD_OFFSET = bound(JdkMethod.FIELD_OFFSET);
-    private static final MethodHandle ARRAY_OFFSET = bound(JdkMethod.ARRAY_OFFSET);
     private static final MethodHandle ARRAY_SCALE = bound(JdkMethod.ARRAY_SCALE);
 
-    private static final long FIRST_BYTE = firstElement(byte[].class);
-
-    static {
-        if (ByteOrder.nativeOrder() != ByteOrder.LITTLE_ENDIAN) {
-            throw new IllegalStateException("Weft needs a little-endian processor");
-        }
-    }
-
     private RawMemory() {}
-
-    private static MethodHandle bound(JdkMethod method) {
-        return method.handle().bindTo(UNSAFE);
-    }
 
     static long offset(Field field) {
         try {
             return (long) FIELD_OFFSET.invoke(field);
-        } catch (Throwable e) {
-            throw JdkAccess.unchecked(e);
-        }
-    }
-
-    /** Where the elements of such an array begin. */
-    public static long firstElement(Class<?> arrayType) {
-        try {
-            return (long) ARRAY_OFFSET.invoke(arrayType);
         } catch (Throwable e) {
             throw JdkAccess.unchecked(e);
         }
@@ -112,87 +80,8 @@ public final class RawMemory {
 
     /** Whether the bytes from that place on begin with those of the other array, which must fit. The JDK's way suits long runs. */
     public static boolean matches(byte[] bytes, int from, byte[] expected) {
-        int length = expected.length;
-        long shift = Objects.checkFromIndexSize(from, length, bytes.length);
-        if (length < Long.BYTES) {
-            int at = 0;
-            while (at < length && bytes[from + at] == expected[at]) {
-                at++;
-            }
-            return at == length;
-        }
-        long last = FIRST_BYTE + length - Long.BYTES;
-        long differences = get64(bytes, last + shift) ^ get64(expected, last);
-        for (long at = FIRST_BYTE; at < last; at += Long.BYTES) {
-            differences |= get64(bytes, at + shift) ^ get64(expected, at);
-        }
-        return differences == 0;
-    }
-
-    // Numbers of so many bits, with their signs extended. Each method is small enough to be inlined anywhere.
-
-    public static long get64(Object owner, long offset) {
-        try {
-            return (long) GET_LONG.invoke(owner, offset);
-        } catch (Throwable e) {
-            throw JdkAccess.unchecked(e);
-        }
-    }
-
-    public static void put64(Object owner, long offset, long bits) {
-        try {
-            PUT_LONG.invoke(owner, offset, bits);
-        } catch (Throwable e) {
-            throw JdkAccess.unchecked(e);
-        }
-    }
-
-    public static long get32(Object owner, long offset) {
-        try {
-            return (int) GET_INT.invoke(owner, offset);
-        } catch (Throwable e) {
-            throw JdkAccess.unchecked(e);
-        }
-    }
-
-    public static void put32(Object owner, long offset, long bits) {
-        try {
-            PUT_INT.invoke(owner, offset, (int) bits);
-        } catch (Throwable e) {
-            throw JdkAccess.unchecked(e);
-        }
-    }
-
-    public static long get16(Object owner, long offset) {
-        try {
-            return (short) GET_SHORT.invoke(owner, offset);
-        } catch (Throwable e) {
-            throw JdkAccess.unchecked(e);
-        }
-    }
-
-    public static void put16(Object owner, long offset, long bits) {
-        try {
-            PUT_SHORT.invoke(owner, offset, (short) bits);
-        } catch (Throwable e) {
-            throw JdkAccess.unchecked(e);
-        }
-    }
-
-    public static long get8(Object owner, long offset) {
-        try {
-            return (byte) GET_BYTE.invoke(owner, offset);
-        } catch (Throwable e) {
-            throw JdkAccess.unchecked(e);
-        }
-    }
-
-    public static void put8(Object owner, long offset, long bits) {
-        try {
-            PUT_BYTE.invoke(owner, offset, (byte) bits);
-        } catch (Throwable e) {
-            throw JdkAccess.unchecked(e);
-        }
+        long at = FIRST_BYTE + Objects.checkFromIndexSize(from, expected.length, bytes.length);
+        return same(bytes, at, expected, FIRST_BYTE, expected.length);
     }
 
     public static @Nullable Object getReference(Object owner, long offset) {
@@ -276,12 +165,4 @@ public final class RawMemory {
         }
     }
 
-    /** Between two arrays of primitives. */
-    public static void copy(Object from, long fromOffset, Object to, long toOffset, long bytes) {
-        try {
-            COPY.invoke(from, fromOffset, to, toOffset, bytes);
-        } catch (Throwable e) {
-            throw JdkAccess.unchecked(e);
-        }
-    }
 }

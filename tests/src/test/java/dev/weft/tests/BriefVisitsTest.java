@@ -1,0 +1,326 @@
+package dev.weft.tests;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import static dev.weft.tests.harness.Promises.retrying;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.LogicalThread;
+import dev.weft.Shared;
+import dev.weft.Weft;
+import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.OnCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A call of a plain class is first attempted without a thread, and the application cannot tell but by its stack. */
+@OnCluster(nodes = 3)
+class BriefVisitsTest {
+    private static final Logger LOG = LoggerFactory.getLogger(BriefVisitsTest.class);
+
+    /** An operation that has often needed a thread is still attempted once in 64 calls. */
+    private static final int TRIES = 2_000;
+
+    enum Step {
+        NOTHING,
+        STATIC,
+        COUNTER,
+        STATIC_IN_A_CATCH_ALL,
+        STATIC_AFTER_A_LOG_LINE,
+        OTHER_OBJECT,
+        THROW,
+        INITIALISE
+    }
+
+    static final class Outside {
+        static final AtomicInteger COUNTER = new AtomicInteger();
+        static int steps;
+        static int initialised;
+
+        private Outside() {}
+    }
+
+    static final class Late {
+        static final int VALUE = ++Outside.initialised * 42;
+
+        private Late() {}
+    }
+
+    static boolean isAttempt() {
+        for (StackTraceElement element : new Throwable().getStackTrace()) {
+            if (element.getClassName().endsWith(".BriefCalls")) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @Shared
+    static class Tally {
+        private final List<Long> recent = new ArrayList<>();
+        private final Map<String, Integer> counts = new HashMap<>();
+        private final Map<String, Integer> concurrent = new ConcurrentHashMap<>();
+        private long total;
+        private boolean isOpen;
+
+        synchronized boolean add(long amount) {
+            total += amount;
+            return isAttempt();
+        }
+
+        synchronized long total() {
+            return total;
+        }
+
+        /** It writes first, so an attempt that was lost and yet counted would show. */
+        synchronized boolean act(Step step) {
+            total++;
+            switch (step) {
+                case NOTHING -> {}
+                case STATIC -> Outside.steps++;
+                case COUNTER -> Outside.COUNTER.incrementAndGet();
+                case STATIC_IN_A_CATCH_ALL -> countWhateverHappens();
+                case STATIC_AFTER_A_LOG_LINE -> {
+                    LOG.debug("nobody reads this");
+                    Outside.steps++;
+                }
+                case OTHER_OBJECT -> total += Weft.get(Tally.class, Weft.keyOf(this) + "'").act(Step.STATIC) ? 1_000 : 0;
+                case THROW -> throw new IllegalStateException("after " + total);
+                case INITIALISE -> total += Late.VALUE - 42;
+            }
+            return isAttempt();
+        }
+
+        private void countWhateverHappens() {
+            try {
+                Outside.steps++;
+            } catch (Throwable _) {
+                total += 1_000;
+            }
+        }
+
+        int stepsOnItsNode() {
+            return Outside.steps + Outside.COUNTER.get();
+        }
+
+        synchronized boolean useCollections(long value) {
+            LOG.debug("adds {}", value);
+            recent.add(value);
+            recent.removeIf(old -> old < value - 5);
+            recent.sort(Comparator.reverseOrder());
+            counts.merge("k" + value % 3, 1, Integer::sum);
+            counts.computeIfAbsent("first", _ -> (int) value);
+            concurrent.merge("all", 1, Integer::sum);
+            total = recent.stream().filter(each -> each >= 0).collect(Collectors.toList()).size();
+            notifyAll();
+            return isAttempt();
+        }
+
+        synchronized String describe() {
+            return recent + " " + counts.get("k0") + " " + concurrent + " " + total;
+        }
+
+        /** Gives how many of the chain's frames were attempts. */
+        int pass(String chain, int left) {
+            synchronized (this) {
+                total++;
+            }
+            int attempts = isAttempt() ? 1 : 0;
+            return left == 0 ? attempts : attempts + Weft.get(Tally.class, chain + left).pass(chain, left - 1);
+        }
+
+        synchronized void addSlowly() throws InterruptedException {
+            long before = total;
+            Thread.sleep(1);
+            total = before + 1;
+        }
+
+        synchronized boolean open(boolean now) {
+            isOpen = now;
+            notifyAll();
+            return isAttempt();
+        }
+
+        synchronized long awaitOpening() throws InterruptedException {
+            total++;
+            while (!isOpen) {
+                wait();
+            }
+            return ++total;
+        }
+
+        String node() {
+            return Weft.nodeName();
+        }
+    }
+
+    private final String key = UUID.randomUUID().toString();
+
+    private Tally tally() {
+        return Weft.get(Tally.class, key);
+    }
+
+    /** Returns how many calls that took. */
+    private static int untilAttempted(Callable<Boolean> call) throws Exception {
+        for (int calls = 1; calls <= TRIES; calls++) {
+            if (call.call()) {
+                return calls;
+            }
+        }
+        throw new AssertionError("no call was attempted");
+    }
+
+    @Test
+    void whatAttemptsWriteSurvivesTheirNode() throws Exception {
+        long calls = 0;
+        for (int i = 0; i < 30; i++) {
+            calls += untilAttempted(() -> tally().add(1));
+        }
+        String node = tally().node();
+        Faults.kill(node);
+        assertThat(retrying(tally()::total)).isEqualTo(calls);
+        Faults.start(node);
+        Faults.awaitBalance();
+    }
+
+    @Test
+    void eachStepOutsideTheBodyIsTakenOnce() throws Exception {
+        for (Step step : List.of(Step.STATIC, Step.COUNTER, Step.STATIC_IN_A_CATCH_ALL, Step.STATIC_AFTER_A_LOG_LINE)) {
+            Tally own = Weft.get(Tally.class, "{" + key + "}" + step);
+            Tally witness = Weft.get(Tally.class, "{" + key + "}");
+            int stepsBefore = witness.stepsOnItsNode();
+            int calls = untilAttempted(() -> own.act(Step.NOTHING));
+            assertThat(own.act(step)).as("%s", step).isFalse();
+            assertThat(own.total()).as("%s", step).isEqualTo(calls + 1);
+            assertThat(witness.stepsOnItsNode()).as("%s", step).isEqualTo(stepsBefore + 1);
+        }
+    }
+
+    @Test
+    void aCallThatIsNotTheLastIsMadeOnce() throws Exception {
+        int calls = untilAttempted(() -> tally().act(Step.NOTHING));
+        assertThat(tally().act(Step.OTHER_OBJECT)).isFalse();
+        assertThat(tally().total()).isEqualTo(calls + 1);
+        assertThat(Weft.get(Tally.class, key + "'").total()).isEqualTo(1);
+    }
+
+    @Test
+    void anExceptionReleasesOnceAndHasItsOwnTrace() throws Exception {
+        int calls = untilAttempted(() -> tally().act(Step.NOTHING));
+        assertThatThrownBy(() -> tally().act(Step.THROW))
+                .hasMessage("after " + (calls + 1))
+                .hasStackTraceContaining("Tally.act")
+                .hasStackTraceContaining("anExceptionReleasesOnceAndHasItsOwnTrace");
+        assertThat(tally().total()).isEqualTo(calls + 1);
+    }
+
+    @Test
+    void aClassThatAnAttemptInitialisesStaysUsable() throws Exception {
+        int calls = untilAttempted(() -> tally().act(Step.NOTHING));
+        tally().act(Step.INITIALISE);
+        calls += untilAttempted(() -> tally().act(Step.INITIALISE));
+        assertThat(tally().total()).isEqualTo(calls + 1);
+    }
+
+    @Test
+    void aCallThatNeverEndsGetsAThreadAndDoesNotHoldUpTheNode() throws Exception {
+        Tally neighbour = Weft.get(Tally.class, "{" + key + "}neighbour");
+        Spinner spinner = Weft.get(Spinner.class, "{" + key + "}");
+        untilAttempted(() -> spinner.spin(false));
+        LogicalThread<Boolean> spinning = Weft.start(() -> spinner.spin(true));
+        untilAttempted(() -> neighbour.add(1));
+        spinner.stop();
+        assertThat(spinning.join()).isFalse();
+    }
+
+    @Shared
+    static class Spinner {
+        private boolean isStopped;
+
+        /** On a private body it would never see the stop. */
+        boolean spin(boolean untilStopped) {
+            for (long turns = 0; untilStopped && !isStopped(); turns++) {
+                if (turns < 0) {
+                    throw new IllegalStateException("nobody has stopped it");
+                }
+            }
+            return isAttempt() && !untilStopped;
+        }
+
+        private synchronized boolean isStopped() {
+            return isStopped;
+        }
+
+        synchronized void stop() {
+            isStopped = true;
+        }
+    }
+
+    @Test
+    void theUsualWorkWithCollectionsNeedsNoThread() throws Exception {
+        long[] next = {0};
+        while (next[0] < 20) {
+            untilAttempted(() -> tally().useCollections(next[0]++));
+        }
+        long last = next[0] - 1;
+        List<Long> recent = IntStream.range(0, 6).mapToObj(back -> last - back).toList();
+        assertThat(tally().describe()).isEqualTo(recent + " " + (last / 3 + 1) + " {all=" + next[0] + "} 6");
+    }
+
+    @Test
+    void framesLeaveFromAttempts() throws Exception {
+        int calls = untilAttempted(() -> tally().pass(key, 5) >= 4);
+        assertThat(tally().total()).isEqualTo(calls);
+        for (int left = 1; left <= 5; left++) {
+            assertThat(Weft.get(Tally.class, key + left).total()).isEqualTo(calls);
+        }
+    }
+
+    @Test
+    void attemptsAndHoldersLoseNoneOfEachOthersWrites() throws Exception {
+        List<LogicalThread<Integer>> threads = new ArrayList<>();
+        for (int i = 0; i < 6; i++) {
+            boolean isSlow = i == 0;
+            threads.add(Weft.start(() -> {
+                for (int call = 0; call < 100; call++) {
+                    if (isSlow) {
+                        tally().addSlowly();
+                    } else {
+                        tally().add(1);
+                    }
+                }
+                return 0;
+            }));
+        }
+        for (LogicalThread<Integer> thread : threads) {
+            thread.join();
+        }
+        assertThat(tally().total()).isEqualTo(600);
+    }
+
+    @Test
+    void aWaiterHearsANotificationAndSeesWhatCameWithIt() throws Exception {
+        untilAttempted(() -> tally().open(false));
+        LogicalThread<Long> waiter = Weft.start(tally()::awaitOpening);
+        while (tally().total() == 0) {
+            Thread.sleep(1);
+        }
+        tally().add(10);
+        tally().open(true);
+        assertThat(waiter.join()).isEqualTo(12);
+        assertThat(tally().total()).isEqualTo(12);
+    }
+}

@@ -1,6 +1,5 @@
 package dev.weft.tests;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static dev.weft.tests.harness.Promises.retrying;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,7 +9,6 @@ import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,7 +17,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -34,6 +32,7 @@ class BriefVisitsTest {
     /** An operation that has often needed a thread is still attempted once in 64 calls. */
     private static final int TRIES = 2_000;
 
+    @SuppressWarnings("ImmutableEnumChecker")
     enum Step {
         NOTHING,
         STATIC,
@@ -42,7 +41,11 @@ class BriefVisitsTest {
         STATIC_AFTER_A_LOG_LINE,
         OTHER_OBJECT,
         THROW,
-        INITIALISE
+        INITIALISE,
+        ENUM_FIELD,
+        SLEEP;
+
+        int uses;
     }
 
     static final class Outside {
@@ -86,10 +89,15 @@ class BriefVisitsTest {
         }
 
         /** It writes first, so an attempt that was lost and yet counted would show. */
-        synchronized boolean act(Step step) {
+        synchronized boolean act(Step step) throws InterruptedException {
             total++;
             switch (step) {
                 case NOTHING -> {}
+                case ENUM_FIELD -> {
+                    step.uses++;
+                    Outside.steps += step.uses;
+                }
+                case SLEEP -> Thread.sleep(1);
                 case STATIC -> Outside.steps++;
                 case COUNTER -> Outside.COUNTER.incrementAndGet();
                 case STATIC_IN_A_CATCH_ALL -> countWhateverHappens();
@@ -97,7 +105,8 @@ class BriefVisitsTest {
                     LOG.debug("nobody reads this");
                     Outside.steps++;
                 }
-                case OTHER_OBJECT -> total += Weft.get(Tally.class, Weft.keyOf(this) + "'").act(Step.STATIC) ? 1_000 : 0;
+                case OTHER_OBJECT ->
+                    total += Weft.get(Tally.class, Weft.keyOf(this) + "'").act(Step.STATIC) ? 1_000 : 0;
                 case THROW -> throw new IllegalStateException("after " + total);
                 case INITIALISE -> total += Late.VALUE - 42;
             }
@@ -124,7 +133,10 @@ class BriefVisitsTest {
             counts.merge("k" + value % 3, 1, Integer::sum);
             counts.computeIfAbsent("first", _ -> (int) value);
             concurrent.merge("all", 1, Integer::sum);
-            total = recent.stream().filter(each -> each >= 0).collect(Collectors.toList()).size();
+            total = recent.stream()
+                    .filter(each -> each >= 0)
+                    .collect(Collectors.toList())
+                    .size();
             notifyAll();
             return isAttempt();
         }
@@ -139,7 +151,9 @@ class BriefVisitsTest {
                 total++;
             }
             int attempts = isAttempt() ? 1 : 0;
-            return left == 0 ? attempts : attempts + Weft.get(Tally.class, chain + left).pass(chain, left - 1);
+            return left == 0
+                    ? attempts
+                    : attempts + Weft.get(Tally.class, chain + left).pass(chain, left - 1);
         }
 
         synchronized void addSlowly() throws InterruptedException {
@@ -198,7 +212,8 @@ class BriefVisitsTest {
 
     @Test
     void eachStepOutsideTheBodyIsTakenOnce() throws Exception {
-        for (Step step : List.of(Step.STATIC, Step.COUNTER, Step.STATIC_IN_A_CATCH_ALL, Step.STATIC_AFTER_A_LOG_LINE)) {
+        for (Step step : List.of(
+                Step.STATIC, Step.COUNTER, Step.STATIC_IN_A_CATCH_ALL, Step.STATIC_AFTER_A_LOG_LINE, Step.ENUM_FIELD)) {
             Tally own = Weft.get(Tally.class, "{" + key + "}" + step);
             Tally witness = Weft.get(Tally.class, "{" + key + "}");
             int stepsBefore = witness.stepsOnItsNode();
@@ -207,6 +222,12 @@ class BriefVisitsTest {
             assertThat(own.total()).as("%s", step).isEqualTo(calls + 1);
             assertThat(witness.stepsOnItsNode()).as("%s", step).isEqualTo(stepsBefore + 1);
         }
+    }
+
+    @Test
+    void aSleeperHasAThread() throws Exception {
+        untilAttempted(() -> tally().act(Step.NOTHING));
+        assertThat(tally().act(Step.SLEEP)).isFalse();
     }
 
     @Test

@@ -20,7 +20,12 @@ interface PollingFacade extends Polling, Facade {
 
     @Override
     default void pollInHandler() {
-        process().segments().pollInHandler();
+        Attempt attempt = Attempt.current();
+        if (attempt != null) {
+            attempt.poll();
+        } else {
+            process().segments().pollInHandler();
+        }
     }
 
     @Override

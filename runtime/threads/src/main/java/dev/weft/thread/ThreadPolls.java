@@ -38,6 +38,10 @@ public final class ThreadPolls {
 
     /** Whether the calling thread is dead, and a poll could stop it. */
     public static boolean isDead() {
+        Attempt attempt = Attempt.current();
+        if (attempt != null) {
+            return attempt.isOver();
+        }
         ThreadSegment segment = current();
         return segment != null && segment.death() != null;
     }

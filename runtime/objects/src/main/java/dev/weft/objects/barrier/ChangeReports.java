@@ -40,7 +40,7 @@ public final class ChangeReports {
 
     /** The calling code may change a part that no hook names. That matters only beside a failed call, whose thread is armed. */
     public static void changingUnseen() {
-        Frame frame = WriteBarrier.armed != 0 ? CurrentThreads.frame() : null;
+        Frame frame = WriteBarrier.armed != 0 ? CurrentThreads.frameAmongOthers() : null;
         if (frame != null) {
             frame.setExact(false);
         }
@@ -55,7 +55,7 @@ public final class ChangeReports {
 
     /** The JDK is about to fill the target from the outside or from a callback, and may block between its stores. */
     public static void readingInto(Object target) {
-        Frame frame = CurrentThreads.frame();
+        Frame frame = CurrentThreads.frameAmongOthers();
         if (frame == null || frame.touched() == 0) {
             return; // a frame has marked a field before it changes a part
         }

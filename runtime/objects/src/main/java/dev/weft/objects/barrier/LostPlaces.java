@@ -75,7 +75,7 @@ public final class LostPlaces {
 
     /** Comes before the {@code next} of one of the {@link MapIterators}. */
     public static void advancingInAMap(Object iterator) {
-        Frame frame = CurrentThreads.frame();
+        Frame frame = CurrentThreads.frameAmongOthers();
         if (frame != null && frame.mayHaveLostEntry()) {
             WALKING.set(new WeakReference<>(iterator));
         }

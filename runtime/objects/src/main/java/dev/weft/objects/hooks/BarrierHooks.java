@@ -173,7 +173,7 @@ public final class BarrierHooks {
 
     /** Before the calling code gives objects to code whose changes no hook reports. */
     public static void hidingParts() {
-        Frame frame = CurrentThreads.frame();
+        Frame frame = CurrentThreads.frameAmongOthers();
         if (frame != null) {
             FrameReports.hidingParts(frame);
         }
@@ -382,7 +382,7 @@ public final class BarrierHooks {
 
     /** This map holds a lock while it calls back, which an undoing would need. */
     public static @Nullable Frame updatingEntry(@Nullable Object map) {
-        Frame frame = map instanceof ConcurrentHashMap ? CurrentThreads.frame() : null;
+        Frame frame = map instanceof ConcurrentHashMap ? CurrentThreads.frameAmongOthers() : null;
         if (frame != null && map != null) {
             FrameUpdates.beginEntry(frame, map);
         }
@@ -390,7 +390,7 @@ public final class BarrierHooks {
     }
 
     static @Nullable Frame beginUpdate(@Nullable Object container, boolean tears, @Nullable BooleanSupplier awake) {
-        Frame frame = container == null ? null : CurrentThreads.frame();
+        Frame frame = container == null ? null : CurrentThreads.frameAmongOthers();
         if (frame != null && container != null) {
             FrameUpdates.begin(frame, container, tears, awake);
         }

@@ -21,7 +21,7 @@ public final class SortHooks {
     /** A holder saves nothing before its release. */
     private static boolean sortsACopy(@Nullable Object container) {
         Frame frame = container != null && (container.getClass() == ArrayList.class || container instanceof Object[])
-                ? CurrentThreads.frame()
+                ? CurrentThreads.frameAmongOthers()
                 : null;
         return frame != null && !frame.isInHold();
     }

@@ -8,6 +8,7 @@ import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.task.TaskSignals;
 import dev.weft.thread.ThreadPolls;
 import dev.weft.thread.jvm.FrameMemo;
+import dev.weft.thread.state.Attempt;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameLocks;
 import dev.weft.values.jdk.JdkTypes;
@@ -100,9 +101,15 @@ public final class ThreadHooks {
 
     /** Before a call that may block in the JDK, or that hands work to another thread. */
     public static void pausing() {
+        Attempt.endIfRunning();
         if (TaskSignals.any()) {
             TaskSignals.pausing();
         }
+    }
+
+    /** Before a use of an enum constant's changeable field. That belongs to the process, and can be reached without a static. */
+    public static void usingEnumField() {
+        Attempt.endIfRunning();
     }
 
     /** After a call that may have blocked for so long that the process has lost its lease. */

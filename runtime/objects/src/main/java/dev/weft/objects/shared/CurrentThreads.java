@@ -3,6 +3,7 @@ package dev.weft.objects.shared;
 import dev.weft.RefusedError;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.jvm.ClassInits;
+import dev.weft.thread.state.Attempt;
 import dev.weft.thread.state.Frame;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,11 @@ public final class CurrentThreads {
     public static @Nullable Frame frame() {
         Threads threads = installed;
         return threads == null ? null : threads.frame();
+    }
+
+    /** As {@link #frame}, for a hook that only guards the body against other threads. No other can get at an attempt's, so that has none. */
+    public static @Nullable Frame frameAmongOthers() {
+        return Attempt.current() == null ? frame() : null;
     }
 
     /** Does nothing before the first session. An error in a class's initialiser would ruin the class for healthy threads, so a death waits until it is over. */

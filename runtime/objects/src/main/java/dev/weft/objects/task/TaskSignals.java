@@ -9,6 +9,7 @@ import dev.weft.objects.shared.Identity;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.jvm.FrameMemo;
 import dev.weft.thread.jvm.ThreadLocals;
+import dev.weft.thread.state.Attempt;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameSaves;
 import dev.weft.thread.state.FrameTasks;
@@ -120,8 +121,8 @@ public final class TaskSignals {
      */
     public static void publishingIn(@Nullable Object via, boolean sends) {
         Threads threads = CurrentThreads.maybe();
-        if (threads == null || FrameMemo.isInNoFrame()) {
-            return;
+        if (threads == null || FrameMemo.isInNoFrame() || Attempt.current() != null) {
+            return; // an attempt can get at nothing that another thread can
         }
         Frame frame = threads.frame();
         if (frame != null) {

@@ -116,6 +116,9 @@ final class FieldSites {
             site.expose();
             LineSites.afterExposure(site, access);
         }
+        if (isOfMutableEnum(site, access)) {
+            site.hook("usingEnumField");
+        }
         if (field == null || !isOwn(site, index) || isPut(access)) {
             return 0;
         }
@@ -226,6 +229,16 @@ final class FieldSites {
             site.code.aload(site.frameSlot).loadConstant(mask);
             site.hook("filling");
         }
+    }
+
+    /** Whether it is an enum constant's field that can change, or may lead to something that can. */
+    private static boolean isOfMutableEnum(WovenMethod site, FieldInstruction access) {
+        Hierarchy hierarchy = site.owner.hierarchy;
+        String owner = access.owner().asInternalName();
+        FieldInfo field = isStatic(access) || !hierarchy.info(owner).is(ClassFile.ACC_ENUM)
+                ? null
+                : hierarchy.field(owner, access.name().stringValue());
+        return field != null && !(field.is(ClassFile.ACC_FINAL) && hierarchy.isImmutable(field.type()));
     }
 
     private static boolean exposes(WovenMethod site, FieldInstruction access) {

@@ -1,7 +1,8 @@
 package dev.weft.store.delta;
 
-import static dev.weft.jdk.RawBytes.get64;
 import static dev.weft.jdk.RawBytes.FIRST_BYTE;
+import static dev.weft.jdk.RawBytes.get64;
+
 import dev.weft.jdk.RawBytes;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.Out;
@@ -65,7 +66,9 @@ public final class Edits {
         if (length != after.length || length > MAX_BYTES || length > before.length) {
             return false;
         }
-        for (int at = nextDifference(before, after, 0, length); at < length; at = nextDifference(before, after, at + Long.BYTES, length)) {
+        for (int at = nextDifference(before, after, 0, length);
+                at < length;
+                at = nextDifference(before, after, at + Long.BYTES, length)) {
             long word = word(after, length, at);
             long difference = word ^ word(before, length, at);
             if (difference != 0) {
@@ -167,11 +170,11 @@ public final class Edits {
     }
 
     /** As {@link #head}, for an edit that has passed that. */
-public static int checkedHead(byte[] edits, int at) {
- return (int) RawBytes.get16(edits, FIRST_BYTE + at) & 0xFFFF;
-}
+    public static int checkedHead(byte[] edits, int at) {
+        return (int) RawBytes.get16(edits, FIRST_BYTE + at) & 0xFFFF;
+    }
 
-public static int offset(int head) {
+    public static int offset(int head) {
         return head >>> COUNT_BITS;
     }
 

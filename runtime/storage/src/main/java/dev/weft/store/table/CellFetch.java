@@ -1,7 +1,6 @@
 package dev.weft.store.table;
 
 import dev.weft.jdk.RawBytes;
-import java.nio.ByteBuffer;
 
 /**
  * Brings cells into the processor's cache. The processor overlaps misses only if they are a few instructions apart, so the cells'

@@ -61,7 +61,7 @@ final class CellHeap {
     private final Mover mover;
     private final @Nullable Slab[] slabs = new Slab[LARGE];
     private final List<Large> large = new ArrayList<>();
-    
+
     private long heapBytes;
 
     /** How much more its cells would take at their full sizes. */

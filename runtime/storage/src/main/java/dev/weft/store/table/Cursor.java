@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("NullAway.Init") // a seek sets them
 public final class Cursor implements Delta.Follower {
     private final Cell cell = new Cell();
-private final CellDraft newCell = new CellDraft();
+    private final CellDraft newCell = new CellDraft();
     private final Out draft = new Out(0);
     private final In view = new In(Bytes.NONE);
 
@@ -93,15 +93,15 @@ private final CellDraft newCell = new CellDraft();
         slot = itsSlot;
         address = itsSlot < 0 ? 0 : bucket.address(itsSlot);
         view();
-return address != 0;
-}
+        return address != 0;
+    }
 
-private void view() {
- if (address != 0 && !CellHeap.isLarge(address)) {
-   CellHeap cells = table.cells;
-   pattern = cells.patterns.get(cell.view(cells.place(address)));
- }
-}
+    private void view() {
+        if (address != 0 && !CellHeap.isLarge(address)) {
+            CellHeap cells = table.cells;
+            pattern = cells.patterns.get(cell.view(cells.place(address)));
+        }
+    }
 
     // What follows needs an entry to have been found.
 
@@ -258,8 +258,8 @@ private void view() {
     private int addCell(long version, byte[] key, int keyAt, int keyLength, byte[] first, int at, int length) {
         pattern = table.cells.patterns.find(key, keyAt, keyLength, first, at, length);
         newCell.begin(hash, pattern, key, keyAt, keyLength);
-newCell.pack(pattern, version, first, at, length);
-return table.cells.add(newCell, false);
+        newCell.pack(pattern, version, first, at, length);
+        return table.cells.add(newCell, false);
     }
 
     private void moveTo(int newAddress, int fullBefore) {

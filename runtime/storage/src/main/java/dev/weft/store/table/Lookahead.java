@@ -8,9 +8,9 @@ public final class Lookahead {
     private static final int MOST = CellFetch.MOST;
 
     private final Table[] tables = new Table[MOST];
-    
+
     private final int[] hashes = new int[MOST];
-    
+
     private final CellFetch cells = new CellFetch();
     private int size;
 

@@ -1,13 +1,11 @@
 package dev.weft.store.table;
 
+import dev.weft.store.memory.MemoryBudget;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import dev.weft.store.memory.MemoryBudget;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.ArrayDeque;
 
 /**
  * A store's memory outside the heap, in pages of one size. It grows as needed, and a page that is given back is used
@@ -22,11 +20,12 @@ public final class Pages {
     final Patterns patterns = new Patterns();
 
     /** The memory lasts for as long as these do. */
-@SuppressWarnings("ModifiedButNotUsed")
-private final List<ByteBuffer> blocks = new ArrayList<>();
+    @SuppressWarnings("ModifiedButNotUsed")
+    private final List<ByteBuffer> blocks = new ArrayList<>();
 
-/** Raw addresses. The last is taken first. */
-private final LongArrayList free = new LongArrayList();
+    /** Raw addresses. The last is taken first. */
+    private final LongArrayList free = new LongArrayList();
+
     private int count;
     private long heapBytes;
     private long sparedBytes;

@@ -1,6 +1,5 @@
 package dev.weft.store.table;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** A stack of cells of one size, outside the heap. Its owner fills each hole with the last cell, so it has no gaps. */

@@ -1,6 +1,5 @@
 package dev.weft.store.table;
 
-import java.lang.ref.Reference;
 import static dev.weft.store.log.Rig.bytes;
 import static dev.weft.store.log.Rig.put;
 import static dev.weft.store.log.Rig.ref;
@@ -118,19 +117,19 @@ public class TableTest {
     @Test
     void aCellHasNoKeyThatDiffersInOneByte() {
         Pages pages = new Pages();
-Patterns patterns = pages.patterns;
-long place = pages.take();
-CellDraft draft = new CellDraft();
-Cell cell = new Cell();
+        Patterns patterns = pages.patterns;
+        long place = pages.take();
+        CellDraft draft = new CellDraft();
+        Cell cell = new Cell();
         for (int typeLength = 1; typeLength < 26; typeLength++) {
             for (int keyLength = 0; keyLength < 26; keyLength++) {
                 byte[] key =
                         Ref.of("T".repeat(typeLength), "k".repeat(keyLength)).bytes();
                 Patterns.Pattern pattern = patterns.find(key, 0, key.length, key, 0, 0);
                 draft.begin(0, pattern, key, 0, key.length);
-draft.pack(pattern, 1, key, 0, 0);
-draft.copyTo(place);
-cell.view(place);
+                draft.pack(pattern, 1, key, 0, 0);
+                draft.copyTo(place);
+                cell.view(place);
                 for (int before : new int[] {0, 11}) {
                     byte[] other = splice(key, 0, 0, bytes(random, before));
                     assertThat(cell.hasKey(pattern, other, before, key.length)).isTrue();
@@ -145,7 +144,7 @@ cell.view(place);
                 }
             }
         }
-        Reference.reachabilityFence(pages);
+        assertThat(pages.bytes()).isEqualTo(Pages.BYTES); // the cell lasts only as long as they do
     }
 
     @Test

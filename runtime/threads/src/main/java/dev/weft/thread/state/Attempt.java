@@ -29,6 +29,7 @@ public abstract class Attempt {
     }
 
     private static final int SLOTS = 256;
+    private static final int MOST_SLICES = 2;
 
     /** By their threads' IDs. An attempt that finds its slot taken is not made. */
     private static final @Nullable Attempt[] RUNNING = new Attempt[SLOTS];
@@ -47,7 +48,7 @@ public abstract class Attempt {
     private boolean mayLeave;
     private boolean isAside;
     private boolean isLost;
-    private boolean tookLong;
+    private int slices;
 
     /** Set by another thread, which has raised {@link Attention}. */
     private volatile boolean isDropped;
@@ -146,15 +147,25 @@ public abstract class Attempt {
     }
 
     public final boolean tookLong() {
-        return tookLong;
+        return slices >= MOST_SLICES;
     }
 
-    /** The slow path of a poll. Faults are no concern of an attempt's, since it is checked when it ends. */
+    /**
+     * The slow path of a poll. Faults are no concern of an attempt's, since it is checked when it ends. Its first slice may have gone to
+     * another process. After a second it may be waiting for a change, which would never come to its body.
+     */
     public final void poll() {
-        tookLong |= hasUsedItsSlice();
-        if (isLost || isDropped || tookLong) {
+        if (hasUsedItsSlice() && ++slices < MOST_SLICES) {
+            Thread.yield();
+        }
+        if (isOver()) {
             end();
         }
+    }
+
+    /** Whether its code had better stop. */
+    public final boolean isOver() {
+        return isLost || isDropped || tookLong();
     }
 
     /** Runs code that tells the outside nothing, as no logical thread. */

@@ -164,5 +164,4 @@ public final class RawMemory extends RawBytes {
             throw JdkAccess.unchecked(e);
         }
     }
-
 }

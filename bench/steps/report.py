@@ -6,9 +6,10 @@ A method that was inlined counts as its caller. The JDK's code and native code c
 import array, bisect, collections, functools, pathlib, re, statistics, sys
 
 # A piece lasts from a call of one of these methods until that returns, or its thread parks.
-PIECES = [(r'Visits\.run(Job)?$', 'job'), (r'Arrivals\.called$', 'a call arrives'), (r'Arrivals\.returned$', 'a return arrives')]
+PIECES = [(r'\.Visits\.run(Job)?$|PassingHeads\.run$', 'job'), (r'Arrivals\.called$', 'a call arrives'), (r'Arrivals\.returned$', 'a return arrives')]
 # A job is named for the application's class that it runs first, and for each of these that it runs.
-TRAITS = [(r'Visits\.rewind', 'goes on'), (r'BodyMaker\.(make|load|reload|maybeLoadAhead)', 'loads'), (r'ShardWriter|Saves\.Write', 'writes')]
+TRAITS = [(r'PassingHeads\.run', 'brief'), (r'IncomingCalls\.receive', 'listed'), (r'Visits\.rewind', 'goes on'),
+          (r'(BodyMaker|Bodies)\.(make|load|reload|maybeLoadAhead)', 'loads'), (r'ShardWriter|Saves\.Write', 'writes')]
 # The first that fits a method is its layer.
 LAYERS = [
     ('store', r'store\.'),
@@ -114,7 +115,7 @@ def write_tree(name, pieces, count):
 
 def print_row(name, number, median, pieces, count):
     sums = [sum(piece.layers[layer] for piece in pieces) / count for layer, _ in LAYERS]
-    print(f'{name:34}{number:4}{median:>14}' + ''.join(f'{steps:7.0f}' for steps in [sum(sums)] + sums))
+    print(f'{name:40}{number:4}{median:>14}' + ''.join(f'{steps:7.0f}' for steps in [sum(sums)] + sums))
 
 
 pieces, rest, batches, cold_share = read_pieces()
@@ -122,7 +123,7 @@ heads = len(pieces['a call arrives']) + len(pieces['a return arrives'])
 if not heads:
     sys.exit('the trace has no call; see whether the methods in PIECES still exist')
 (folder / 'trees').mkdir(exist_ok=True)
-print(f'{"instructions":34}{"n":>4}{"median":>8}{"KB":>6}{"mean":>7}' + ''.join(f'{layer:>7}' for layer, _ in LAYERS))
+print(f'{"instructions":40}{"n":>4}{"median":>8}{"KB":>6}{"mean":>7}' + ''.join(f'{layer:>7}' for layer, _ in LAYERS))
 for name, kind in sorted(pieces.items()):
     if kind:
         steps = statistics.median(piece.layers.total() for piece in kind)

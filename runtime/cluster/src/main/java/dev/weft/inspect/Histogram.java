@@ -10,6 +10,9 @@ public final class Histogram implements Writable {
     /** The last bucket has no upper bound. */
     public static final int BUCKETS = 28;
 
+    /** The buckets and the sum. */
+    public static final int WORDS = BUCKETS + 1;
+
     private static final int FIRST_SHIFT = 14;
 
     private final long[] counts = new long[BUCKETS];
@@ -33,8 +36,30 @@ public final class Histogram implements Writable {
     }
 
     public void add(long nanos) {
-        counts[Math.min(BUCKETS - 1, Long.SIZE - Long.numberOfLeadingZeros(nanos >> FIRST_SHIFT))]++;
-        sumMicros += (nanos + 500) / 1_000;
+        counts[bucketOf(nanos)]++;
+        sumMicros += microsOf(nanos);
+    }
+
+    /** As {@link #add}, to one that is kept as the {@link #WORDS} of an array from that index on. */
+    public static void add(long[] words, int from, long nanos) {
+        words[from + bucketOf(nanos)]++;
+        words[from + BUCKETS] += microsOf(nanos);
+    }
+
+    /** A copy of such a one. */
+    public static Histogram of(long[] words, int from) {
+        Histogram histogram = new Histogram();
+        System.arraycopy(words, from, histogram.counts, 0, BUCKETS);
+        histogram.sumMicros = words[from + BUCKETS];
+        return histogram;
+    }
+
+    private static int bucketOf(long nanos) {
+        return Math.min(BUCKETS - 1, Long.SIZE - Long.numberOfLeadingZeros(nanos >> FIRST_SHIFT));
+    }
+
+    private static long microsOf(long nanos) {
+        return (nanos + 500) / 1_000;
     }
 
     public void addAll(Histogram other) {

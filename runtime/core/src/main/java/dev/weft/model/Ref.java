@@ -32,6 +32,18 @@ public final class Ref implements Writable {
         this.hash = hash(bytes, 0, bytes.length);
     }
 
+    /** The same ref as one in another process, which has given its {@link #hash} and whether it {@link #isKnownUntagged}. */
+    public Ref(byte[] bytes, long hash, boolean untagged) {
+        this.bytes = bytes;
+        this.hash = hash;
+        this.untagged = untagged;
+    }
+
+    /** False may only mean that nobody has asked for its shard. */
+    public boolean isKnownUntagged() {
+        return untagged;
+    }
+
     /** The bytes that all refs of one class start with. */
     public static byte[] prefix(String type) {
         return (type + '\0').getBytes(StandardCharsets.UTF_8);

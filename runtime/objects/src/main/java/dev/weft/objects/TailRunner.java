@@ -30,6 +30,7 @@ final class TailRunner implements Tails {
 
     /** A place, as this process has resolved it. */
     private static final class Resolved {
+        final long hash;
         final FramePlace place;
         final Operation method;
         final Object blank;
@@ -39,7 +40,8 @@ final class TailRunner implements Tails {
 
         volatile byte @Nullable [] asCaller;
 
-        Resolved(FramePlace place, SharedType type) {
+        Resolved(long hash, FramePlace place, SharedType type) {
+            this.hash = hash;
             this.place = place;
             method = Objects.requireNonNull(type.operation(place.method()));
             blank = type.plain();
@@ -77,11 +79,10 @@ final class TailRunner implements Tails {
         return new Run(segment, reply);
     }
 
-    private Resolved resolve(Ref object, byte[] frame) {
-        long hash = FrameBytes.hashOfPlace(frame);
+    private Resolved resolve(Ref object, byte[] frame, long hash) {
         Resolved resolved = places.get(hash);
         if (resolved == null) {
-            resolved = new Resolved(FrameBytes.placeOf(frame), catalog.typeOf(object));
+            resolved = new Resolved(hash, FrameBytes.placeOf(frame), catalog.typeOf(object));
             if (places.size() >= MOST_PLACES) {
                 places.clear();
             }
@@ -115,7 +116,8 @@ final class TailRunner implements Tails {
             Frame tail = new Frame(object);
             Resolved resolved;
             try {
-                resolved = resolve(object, frame);
+                long place = FrameBytes.hashOfPlace(frame);
+                resolved = current != null && current.hash == place ? current : resolve(object, frame, place);
                 current = resolved;
                 if (passesUnseen(resolved)) {
                     return resolved.method.method;

@@ -4,7 +4,6 @@ import dev.weft.inspect.CallTime;
 import dev.weft.inspect.RecentCalls;
 import dev.weft.model.Ref;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,28 +30,39 @@ final class BusiestKeys {
     private final @Nullable Ref[] objects = new Ref[PLACES];
 
     void add(Ref object, EndedCall call) {
-        int place = placeOf(object);
-        weights[place] += call.total() + 1; // a place in use must outweigh an empty one
+        long[] known = hashes;
+        long hash = object.hash();
+        int place = 0;
+        while (place < PLACES && known[place] != hash) {
+            place++;
+        }
+        boolean isNew = place == PLACES;
+        if (isNew) {
+            place = lightest();
+            known[place] = hash;
+            objects[place] = object;
+        }
+        weights[place] += call.total + 1; // a place in use must outweigh an empty one
+        long[] all = sums;
         int at = place * SUMS;
-        sums[at + CALLS]++;
-        sums[at + OWN] += call.own;
-        sums[at + ONWARD] += call.onward;
-        sums[at + LOCK] += call.lock;
-        sums[at + WAITING] += call.waiting;
+        long kept = isNew ? 0 : -1;
+        all[at + CALLS] = (all[at + CALLS] & kept) + 1;
+        all[at + OWN] = (all[at + OWN] & kept) + call.own;
+        all[at + ONWARD] = (all[at + ONWARD] & kept) + call.onward;
+        all[at + LOCK] = (all[at + LOCK] & kept) + call.lock;
+        all[at + WAITING] = (all[at + WAITING] & kept) + call.waiting;
     }
 
-    private int placeOf(Ref object) {
-        long hash = object.hash();
+    private int lightest() {
+        long[] all = weights;
         int lightest = 0;
-        for (int place = 0; place < PLACES; place++) {
-            if (hashes[place] == hash) {
-                return place;
+        long least = all[0];
+        for (int place = 1; place < PLACES; place++) {
+            if (all[place] < least) {
+                lightest = place;
+                least = all[place];
             }
-            lightest = weights[place] < weights[lightest] ? place : lightest;
         }
-        hashes[lightest] = hash;
-        objects[lightest] = object;
-        Arrays.fill(sums, lightest * SUMS, (lightest + 1) * SUMS, 0);
         return lightest;
     }
 

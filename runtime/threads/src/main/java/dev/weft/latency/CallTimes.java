@@ -1,6 +1,7 @@
 package dev.weft.latency;
 
 import dev.weft.inspect.CallTime;
+import dev.weft.inspect.Histogram;
 import dev.weft.inspect.MethodName;
 import dev.weft.inspect.MethodTotals;
 import dev.weft.inspect.RecentCalls;
@@ -29,7 +30,10 @@ public final class CallTimes {
     private static final long MINUTE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     private static final class Method {
-        final MethodTotals totals;
+        final MethodName name;
+
+        /** The histograms of {@link MethodTotals}, in its order. One array costs a call less than five objects. */
+        final long[] totals = new long[5 * Histogram.WORDS];
 
         /** The minute that {@link #sums} is of. */
         @Nullable
@@ -39,7 +43,24 @@ public final class CallTimes {
         MethodSums sums;
 
         Method(MethodName name) {
-            totals = new MethodTotals(name);
+            this.name = name;
+        }
+
+        void add(EndedCall call) {
+            long[] words = totals;
+            Histogram.add(words, 0, call.total);
+            Histogram.add(words, Histogram.WORDS, call.own);
+            Histogram.add(words, 2 * Histogram.WORDS, call.lock);
+            Histogram.add(words, 3 * Histogram.WORDS, call.onward);
+            Histogram.add(words, 4 * Histogram.WORDS, call.waiting);
+        }
+
+        MethodTotals read() {
+            return new MethodTotals(name, part(0), part(1), part(2), part(3), part(4));
+        }
+
+        private Histogram part(int index) {
+            return Histogram.of(totals, index * Histogram.WORDS);
         }
     }
 
@@ -47,6 +68,9 @@ public final class CallTimes {
         final long endNanos;
         final List<MethodSums> methods = new ArrayList<>();
         final SlowestCalls[] slowest = new SlowestCalls[EndedCall.RANKS];
+
+        /** By rank: what a call must exceed to be among those. */
+        final long[] thresholds = new long[EndedCall.RANKS];
 
         Minute(long endNanos) {
             this.endNanos = endNanos;
@@ -58,6 +82,10 @@ public final class CallTimes {
 
     /** The application has one name object for each of its methods, so a call need not hash any text. */
     private final IdentityHashMap<MethodName, Method> byIdentity = new IdentityHashMap<>();
+
+    // Calls in a row are often of one method.
+    private @Nullable MethodName lastName;
+    private @Nullable Method lastMethod;
 
     /** The newest comes last. */
     private final ArrayDeque<Minute> minutes = new ArrayDeque<>();
@@ -74,29 +102,39 @@ public final class CallTimes {
             long onwardNanos,
             long lockNanos,
             long waitNanos) {
-        call.set(startNanos, endNanos, onwardNanos, lockNanos, waitNanos);
+        EndedCall ended = call;
+        ended.set(startNanos, endNanos, onwardNanos, lockNanos, waitNanos);
         Method method = method(name);
-        method.totals.total().add(call.total());
-        method.totals.own().add(call.own);
-        method.totals.lock().add(call.lock);
-        method.totals.onward().add(call.onward);
-        method.totals.waiting().add(call.waiting);
-
-        Minute minute = minuteAt(endNanos);
+        method.add(ended);
+        Minute minute = method.minute;
         MethodSums sums = method.sums;
-        if (sums == null || method.minute != minute) {
-            sums = new MethodSums(method.totals.method(), object);
+        if (minute == null || sums == null || endNanos - minute.endNanos >= 0) {
+            minute = minuteAt(endNanos);
+            sums = new MethodSums(method.name, object);
             method.sums = sums;
             method.minute = minute;
             minute.methods.add(sums);
         }
-        sums.add(object, call);
+        sums.add(object, ended);
+        long[] ranked = ended.ranked;
+        long[] thresholds = minute.thresholds;
         for (int rank = 0; rank < EndedCall.RANKS; rank++) {
-            minute.slowest[rank].offer(call.ranked[rank], name, object, thread, call);
+            if (ranked[rank] > thresholds[rank]) {
+                thresholds[rank] = minute.slowest[rank].offer(ranked[rank], name, object, thread, ended);
+            }
         }
     }
 
+    @SuppressWarnings("ReferenceEquality") // only a short cut
     private Method method(MethodName name) {
+        if (lastMethod == null || lastName != name) {
+            lastMethod = find(name);
+            lastName = name;
+        }
+        return lastMethod;
+    }
+
+    private Method find(MethodName name) {
         Method method = byIdentity.get(name);
         if (method == null) {
             boolean fits = byName.size() < MAX_METHODS || byName.containsKey(name);
@@ -118,9 +156,8 @@ public final class CallTimes {
         return minute;
     }
 
-    /** Shares the live histograms, so they must be written out before the next call is added. */
     public List<MethodTotals> totals() {
-        return byName.values().stream().map(method -> method.totals).toList();
+        return byName.values().stream().map(Method::read).toList();
     }
 
     /** Each minute that reaches into the last so many. */

@@ -6,10 +6,16 @@ import dev.weft.inspect.CallTime;
 final class EndedCall {
     static final int RANKS = CallTime.Rank.values().length;
 
+    private static final int OWN = CallTime.Rank.OWN.ordinal();
+    private static final int LOCK = CallTime.Rank.LOCK.ordinal();
+    private static final int WAIT = CallTime.Rank.WAIT.ordinal();
+    private static final int TOTAL = CallTime.Rank.TOTAL.ordinal();
+
     /** By the ordinal of each {@link CallTime.Rank}. */
     final long[] ranked = new long[RANKS];
 
     long endNanos;
+    long total;
     long own;
     long onward;
     long lock;
@@ -21,14 +27,12 @@ final class EndedCall {
         lock = lockNanos;
         waiting = waitNanos;
         own = Math.max(0, end - start - onward - lock - waiting);
-        ranked[CallTime.Rank.OWN.ordinal()] = own;
-        ranked[CallTime.Rank.LOCK.ordinal()] = lock;
-        ranked[CallTime.Rank.WAIT.ordinal()] = waiting;
-        ranked[CallTime.Rank.TOTAL.ordinal()] = total();
-    }
-
-    long total() {
-        return own + onward + lock + waiting;
+        total = own + onward + lock + waiting;
+        long[] byRank = ranked;
+        byRank[OWN] = own;
+        byRank[LOCK] = lock;
+        byRank[WAIT] = waiting;
+        byRank[TOTAL] = total;
     }
 
     CallTime time() {

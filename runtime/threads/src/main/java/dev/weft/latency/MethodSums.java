@@ -30,9 +30,11 @@ final class MethodSums {
         onward += call.onward;
         lock += call.lock;
         waiting += call.waiting;
-        for (int rank = 0; rank < longest.length; rank++) {
-            if (call.ranked[rank] > longest[rank]) {
-                longest[rank] = call.ranked[rank];
+        long[] ranked = call.ranked;
+        long[] soFar = longest;
+        for (int rank = 0; rank < EndedCall.RANKS; rank++) {
+            if (ranked[rank] > soFar[rank]) {
+                soFar[rank] = ranked[rank];
                 longestIn[rank] = object;
             }
         }

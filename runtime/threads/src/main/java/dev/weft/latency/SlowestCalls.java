@@ -23,11 +23,12 @@ final class SlowestCalls {
 
     private long thresholdNanos = SHORTEST_NANOS;
 
-    /** The call took that many nanoseconds by this rank. */
-    void offer(long nanos, MethodName method, Ref object, ThreadId thread, EndedCall call) {
+    /** The call took that many nanoseconds by this rank. Returns what the next must exceed to be worth an offer. */
+    long offer(long nanos, MethodName method, Ref object, ThreadId thread, EndedCall call) {
         if (nanos > thresholdNanos) {
             keep(nanos, method, object, thread, call);
         }
+        return thresholdNanos;
     }
 
     private void keep(long nanos, MethodName method, Ref object, ThreadId thread, EndedCall call) {

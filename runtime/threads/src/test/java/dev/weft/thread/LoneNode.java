@@ -25,6 +25,7 @@ import dev.weft.replication.Shards;
 import dev.weft.store.delta.Edits;
 import dev.weft.store.memory.MemoryBudget;
 import dev.weft.thread.api.Application;
+import dev.weft.thread.api.BriefCall;
 import dev.weft.thread.api.Encoding;
 import dev.weft.thread.api.Invoking;
 import dev.weft.thread.api.Lifecycle;
@@ -104,6 +105,9 @@ final class LoneNode implements AutoCloseable {
 
     /** If set, it runs in place of that, and gives the reply. */
     volatile @Nullable Function<Frame, byte[]> unwindingMethod;
+
+    /** Null if every call needs a thread. */
+    volatile @Nullable BriefCall brief;
 
     volatile Supplier<Counter> constructor = Counter::new;
     volatile Viewer viewer = (_, state) -> state;
@@ -242,7 +246,7 @@ final class LoneNode implements AutoCloseable {
         return toPeer.add(asReceived(message));
     }
 
-    /** The runtime fills its baggage again for the next message. */
+    /** The runtime uses the buffer of a head's records again. */
     private Message asReceived(Message message) {
         In in = onWire(message);
         return switch (in.u8()) {
@@ -391,6 +395,7 @@ final class LoneNode implements AutoCloseable {
                 }
                 yield Replaced.NOTHING;
             }
+            case "maybeBrief" -> brief;
             case "keepPlain" -> isPlain;
             case "isSynchronized" -> isSynchronized;
             case "failure" -> throw new AssertionError(arguments[0]);

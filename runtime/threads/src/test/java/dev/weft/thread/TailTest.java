@@ -34,6 +34,6 @@ class TailTest {
     void aRecursionNamesItsMethodOnce() {
         Tail tail = new Tail(Ref.of("com.example.Depot", "7"), new byte[100], 1, 1, 0, 0, 0);
         byte[] one = tail.inside(Bytes.NONE);
-        assertThat(tail.inside(one).length - one.length).isLessThan(32);
+        assertThat(tail.inside(one).length - one.length).isLessThan(40);
     }
 }

@@ -30,6 +30,7 @@ public final class PassingHeads {
     private final IncomingCalls incoming;
     private final Meters meters;
     private final ClassLoader loader;
+    private final Attaching attaching;
 
     public PassingHeads(
             LocalMember local,
@@ -52,6 +53,7 @@ public final class PassingHeads {
         this.incoming = incoming;
         this.meters = meters;
         this.loader = loader;
+        attaching = new Attaching(local.self);
     }
 
     /** The head has come, and was not turned away. */
@@ -67,7 +69,10 @@ public final class PassingHeads {
     /** A large request comes apart, and a sizeable one needs room. */
     private boolean mayTry(Head head) {
         int shards = local.view().shards().count();
-        if (shards == 0 || head.payload.length == 0 || LargeTransfers.countedBytes(head.payload) != 0) {
+        if (attaching.isDue()
+                || shards == 0
+                || head.payload.length == 0
+                || LargeTransfers.countedBytes(head.payload) != 0) {
             return false;
         }
         head.shard = head.ref.shard(shards);
@@ -120,7 +125,7 @@ public final class PassingHeads {
 
     /** Gives the visit that is to follow here, if there is one. */
     private @Nullable BriefVisit close(Head head, BriefVisit visit) {
-        if (!head.isOver && !heads.letsPass(head)) {
+        if (!head.isOver && (attaching.isDue() || !heads.letsPass(head))) {
             giveUp(head);
         }
         BriefVisit.Ending ending = visit.close();
@@ -152,7 +157,7 @@ public final class PassingHeads {
         head.ref = target;
         head.payload = ended.nextRequest();
         head.depth++;
-        long owner = owners.guess(target, head.chain);
+        long owner = attaching.isDue() ? 0 : owners.guess(target, head.chain);
         if (owner == local.self && mayTry(head)) {
             return open(head);
         }
@@ -173,7 +178,7 @@ public final class PassingHeads {
     /** Comes in a hold in which the head was let pass. */
     private void answer(Head head) {
         Reply reply = Objects.requireNonNull(head.reply);
-        if (head.journey != null) {
+        if (head.journey != null || attaching.isDue()) {
             giveUp(head);
         } else if (heads.mayLeave(head, head.caller)) {
             leave(head);

@@ -28,8 +28,10 @@ public record Call(
     private static final int DELAY = 20;
     private static final int REF_BYTES = 24;
     private static final int PAYLOAD_BYTES = 28;
-    private static final int OP = 32;
-    private static final int FIXED_BYTES = 33;
+    private static final int REF_HASH = 32;
+    private static final int OP = 40;
+    private static final int IS_UNTAGGED = 41;
+    private static final int FIXED_BYTES = 42;
 
     /** The function gives the operation that has a tag. */
     public static Call read(In in, IntFunction<Op> ops) {
@@ -42,7 +44,10 @@ public record Call(
                 CallChain.read(in),
                 Baggage.read(in),
                 ops.apply(bytes[at + OP] & 0xFF),
-                new Ref(in.raw(Bytes.i32(bytes, at + REF_BYTES))),
+                new Ref(
+                        in.raw(Bytes.i32(bytes, at + REF_BYTES)),
+                        Bytes.i64(bytes, at + REF_HASH),
+                        bytes[at + IS_UNTAGGED] != 0),
                 in.raw(Bytes.i32(bytes, at + PAYLOAD_BYTES)));
     }
 
@@ -57,7 +62,9 @@ public record Call(
         Bytes.setI32(bytes, at + DELAY, delayMillis);
         Bytes.setI32(bytes, at + REF_BYTES, name.length);
         Bytes.setI32(bytes, at + PAYLOAD_BYTES, payload.length);
+        Bytes.setI64(bytes, at + REF_HASH, ref.hash());
         bytes[at + OP] = (byte) op.tag();
+        bytes[at + IS_UNTAGGED] = (byte) (ref.isKnownUntagged() ? 1 : 0);
         callChain.write(out);
         baggage.write(out);
         out.raw(name, 0, name.length).raw(payload, 0, payload.length);

@@ -9,12 +9,12 @@ public record Return(ThreadId thread, Baggage baggage, Reply reply) implements M
     public static final int TAG = 1;
 
     public static Return read(In in) {
-        return new Return(ThreadId.read(in), Baggage.read(in), Reply.read(in));
+        return new Return(new ThreadId(in.i64(), in.i64()), Baggage.read(in), Reply.read(in));
     }
 
     @Override
     public void write(Out out) {
-        thread.write(out.u8(TAG));
+        out.u8(TAG).i64(thread.origin()).i64(thread.number());
         baggage.write(out);
         reply.write(out);
     }

@@ -22,15 +22,16 @@ public record Tail(
     // The fixed part, by the distance from its end. Before it come the object's name, the frame, and perhaps the last
     // three times.
     /** See {@link Lengths}. */
-    private static final int LENGTHS = 28;
+    private static final int LENGTHS = 36;
 
+    private static final int HASH = 28;
     private static final int LEFT = 20;
     private static final int NANOS = 12;
 
     /** Where the row's whole tail ends, doubled, and plus one if this tail has the last three times. */
     private static final int WHOLE = 4;
 
-    private static final int FIXED_BYTES = 28;
+    private static final int FIXED_BYTES = 36;
     private static final int TIMES_BYTES = 3 * Long.BYTES;
 
     /** A frame that has fewer bytes in common with the whole one begins a new row. */
@@ -75,7 +76,10 @@ public record Tail(
             int wholeFrame = frameOf(tails, whole >>> 1, ofWhole);
             int wholeName = wholeFrame - Lengths.ownName(ofWhole);
             all.add(new Tail(
-                    new Ref(join(tails, wholeName, Lengths.sharedName(lengths), start, frameAt)),
+                    new Ref(
+                            join(tails, wholeName, Lengths.sharedName(lengths), start, frameAt),
+                            Bytes.i64(tails, end - HASH),
+                            false),
                     join(tails, wholeFrame, Lengths.sharedFrame(lengths), frameAt, times),
                     Bytes.i64(tails, end - LEFT),
                     Bytes.i64(tails, end - NANOS),
@@ -137,6 +141,7 @@ public record Tail(
             Bytes.setI64(all, times + 2 * Long.BYTES, waitNanos);
         }
         Bytes.setI64(all, end - LENGTHS, Lengths.of(sharedName, ownName, sharedFrame, ownFrame));
+        Bytes.setI64(all, end - HASH, object.hash());
         Bytes.setI64(all, end - LEFT, leftNanos);
         Bytes.setI64(all, end - NANOS, nanos);
         Bytes.setI32(all, end - WHOLE, (whole == 0 ? end : whole) << 1 | (hasTimes ? 1 : 0));

@@ -212,7 +212,6 @@ public final class Meters {
         });
     }
 
-    /** Shares the live histograms too. */
     public List<MethodTotals> methodTotals() {
         return methods.totals();
     }

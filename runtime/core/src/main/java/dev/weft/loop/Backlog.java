@@ -27,6 +27,9 @@ final class Backlog {
 
     private boolean drainedAhead;
 
+    /** Until then it counts that a job had waited long before it came to the queues. */
+    private long heldBackUntil = coarseNanos;
+
     Backlog(Queue<Ready> ready, Queue<Task> urgent, InterruptedQueue interrupted) {
         this.urgent = urgent;
         this.interrupted = interrupted;
@@ -37,13 +40,19 @@ final class Backlog {
         task.queuedNanos = coarseNanos;
     }
 
+    void heldBack(long nanos) {
+        if (nanos >= LAG_NANOS) {
+            heldBackUntil = coarseNanos + LAG_NANOS;
+        }
+    }
+
     long coarseNanos() {
         return coarseNanos;
     }
 
     void batchBegins(long now) {
         coarseNanos = now;
-        boolean lags = !drained && lags(ready.peek(), now);
+        boolean lags = !drained && (lags(ready.peek(), now) || now - heldBackUntil < 0);
         lags |= !drainedAhead && (lags(urgent.peek(), now) || lags(interrupted.peek(), now));
         if (!lags) {
             promptNanos = now;

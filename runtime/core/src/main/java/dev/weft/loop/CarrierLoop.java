@@ -191,6 +191,11 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     }
 
     @Override
+    public void heldBack(long nanos) {
+        scheduler.backlog.heldBack(nanos);
+    }
+
+    @Override
     public boolean isAwaitedBy(Thread waiter) {
         return lock.isAwaitedBy(waiter);
     }

@@ -91,6 +91,14 @@ public interface Loop {
         return false;
     }
 
+    /** A job has waited that long before it was submitted. It counts towards {@link #isOverloaded}. The caller holds the lock. */
+    default void heldBack(long nanos) {}
+
+    /** How many jobs are worth submitting together, for a caller that holds the others back. */
+    default int jobsInAGroup() {
+        return 32;
+    }
+
     /** Runs the thread ahead of any queue that it is in, because it has just been interrupted or stopped. Needs no lock. */
     default void hurry(Thread thread) {}
 

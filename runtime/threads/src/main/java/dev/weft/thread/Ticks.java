@@ -53,7 +53,9 @@ final class Ticks {
 
     /** Each tick is a wake-up, so an idle member has none. Work begins with a message, a view or a new thread. */
     void keepTicking() {
-        if (!ticking) {
+        if (ticking) {
+            pauses.runs(local.loop.heldNanos());
+        } else {
             ticking = true;
             long now = local.loop.nanoTime();
             pauses.resume(now, local.membership.renewalOverdueNanos(now));

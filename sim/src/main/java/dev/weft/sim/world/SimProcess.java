@@ -145,6 +145,12 @@ public final class SimProcess implements Loop {
         return overloaded;
     }
 
+    /** Simulated loads are small, so in half of the processes the groups are too. */
+    @Override
+    public int jobsInAGroup() {
+        return clockOrigin % 2 == 0 ? 1 : Loop.super.jobsInAGroup();
+    }
+
     void die() {
         alive = false;
         diedAt = timeline.now();

@@ -28,6 +28,7 @@ public final class PassingHeads {
     private final Owners owners;
     private final BriefVisits visits;
     private final IncomingCalls incoming;
+    private final Lobby lobby;
     private final Meters meters;
     private final ClassLoader loader;
     private final Attaching attaching;
@@ -41,6 +42,7 @@ public final class PassingHeads {
             Owners owners,
             BriefVisits visits,
             IncomingCalls incoming,
+            Lobby lobby,
             Meters meters,
             ClassLoader loader) {
         this.local = local;
@@ -51,6 +53,7 @@ public final class PassingHeads {
         this.owners = owners;
         this.visits = visits;
         this.incoming = incoming;
+        this.lobby = lobby;
         this.meters = meters;
         this.loader = loader;
         attaching = new Attaching(local.self);
@@ -60,7 +63,7 @@ public final class PassingHeads {
     void arrive(Head head) {
         if (head.op == Op.INVOKE && head.delayMillis == 0 && mayTry(head) && heads.mayStayUnlisted(head)) {
             unlisted.add(head);
-            local.loop.submit(head, head);
+            lobby.receive(head);
         } else {
             incoming.receive(head);
         }
@@ -87,7 +90,7 @@ public final class PassingHeads {
             head.visit.drop();
         }
         if (!heads.turnsAway(head)) {
-            incoming.receive(head);
+            lobby.list(head, incoming);
         }
     }
 

@@ -50,6 +50,12 @@ class Route extends PendingCall {
 
     private boolean hasLooked;
 
+    /** The {@link Lobby} has seen it. */
+    boolean hasMetLobby;
+
+    /** The lobby had no room for it. */
+    boolean isTurnedAway;
+
     /** How much of its time does not count as searching. */
     private long idleMillis;
 

@@ -175,7 +175,8 @@ public final class Settling {
         if (segment.death() != null) {
             return;
         }
-        if (segment.hasHead() && !segment.isInApplication() && now - arrival.arrivedNanos < LONGEST_NANOS) {
+        boolean onlyWaits = !segment.isInApplication() || segment.isInLobby();
+        if (segment.hasHead() && onlyWaits && now - arrival.arrivedNanos < LONGEST_NANOS) {
             append(arrival, now);
         } else {
             local.send(arrival.base, new Settled(segment.id, arrival.baseDepth, arrival.hop, segment.passed()));

@@ -246,7 +246,7 @@ public final class Heartbeats {
 
     private static Activity activity(ThreadSegment segment) {
         boolean queues = segment.awaitedMonitor() != null || segment.awaitedHold() != null || segment.isAtGate();
-        boolean inRuntime = segment.isBlocked() ? !queues : segment.incomingCall() != null;
+        boolean inRuntime = segment.isBlocked() ? !queues : segment.incomingCall() != null && !segment.isInLobby();
         return inRuntime ? Activity.RUNTIME : Activity.APPLICATION;
     }
 
@@ -379,6 +379,9 @@ public final class Heartbeats {
             return false; // no queue moves without a lease
         }
         Thread thread = segment.thread();
+        if (segment.isInLobby()) {
+            return segment.hasLasted(now, pauses.thawedNanos(now));
+        }
         if (thread == null) {
             return segment.awaitedMonitor() != null; // it has unwound in wait, or else has not had its turn
         }

@@ -11,6 +11,10 @@ public final class PauseDetector {
     private static final int SLOW_TICKS_OF_TEN = 3;
 
     private long tickNanos;
+
+    /** When the loop was last seen to run. An overloaded one may go long without a tick, but not without a message. */
+    private long ranNanos;
+
     private long thawedNanos;
     private long pausedNanos;
 
@@ -19,35 +23,44 @@ public final class PauseDetector {
 
     public PauseDetector(long now) {
         tickNanos = now;
+        ranNanos = now;
         thawedNanos = now - Limits.START_WAIT_NANOS; // before any call that it can meet
     }
 
     /** The ticks go on after the member was idle. Only the lateness of its lease's renewal can show a pause in that time. */
     public void resume(long now, long renewalOverdueNanos) {
         tickNanos = now;
+        ranNanos = now;
         if (renewalOverdueNanos > PAUSED_NANOS) {
             thawedNanos = now;
         }
     }
 
+    /** The loop is at work. */
+    public void runs(long now) {
+        if (now - ranNanos > PAUSED_NANOS) {
+            thawedNanos = now;
+            pausedNanos += now - ranNanos;
+        }
+        ranNanos += Math.max(0, now - ranNanos); // the time may have been read earlier in this hold of the lock
+    }
+
     public void tick(long now, boolean threadsQueue) {
-        long elapsed = now - tickNanos;
-        thawedNanos = thawedNanos(now);
-        pausedNanos = now - withoutPauses(now);
+        runs(now);
         // After a pause, threads have queued for long however little there is to do.
-        boolean slow = thawedNanos != now && (threadsQueue || elapsed > LATE_NANOS);
+        boolean slow = thawedNanos - tickNanos <= 0 && (threadsQueue || now - tickNanos > LATE_NANOS);
         slowTicks = (slowTicks << 1 | (slow ? 1 : 0)) & 0x3ff;
         tickNanos = now;
     }
 
     /** The time less all pauses so far. Messages may be read before the tick that would notice the last one. */
     long withoutPauses(long now) {
-        return (now - tickNanos > PAUSED_NANOS ? tickNanos : now) - pausedNanos;
+        return (now - ranNanos > PAUSED_NANOS ? ranNanos : now) - pausedNanos;
     }
 
     /** When the last pause ended. Threads may run before the tick that would notice it. */
     long thawedNanos(long now) {
-        return now - tickNanos > PAUSED_NANOS ? now : thawedNanos;
+        return now - ranNanos > PAUSED_NANOS ? now : thawedNanos;
     }
 
     /** How long the process has run since then. */

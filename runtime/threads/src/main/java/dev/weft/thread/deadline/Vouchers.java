@@ -53,6 +53,12 @@ public final class Vouchers {
     /** Vouchers with less than this left are kept apart. So all are gone through at most this often. */
     private static final long NEAR_NANOS = 1_000 * Limits.MILLI;
 
+    /** A call is let out of the lobby only with this much left. */
+    private static final long ENOUGH_TO_BEGIN_NANOS = 400 * Limits.MILLI;
+
+    /** The lapsed are swept at this many for each tick. */
+    private static final int SWEPT_PER_TICK = 512;
+
     private final LocalMember local;
     private final ThreadSegments segments;
     private final LateChanges lateChanges;
@@ -68,6 +74,8 @@ public final class Vouchers {
 
     /** {@link Attention} is raised while there are any. */
     private final Set<ThreadSegment> lapsed = new HashSet<>();
+
+    private int ticksSinceSweep;
 
     /** This member's own threads that are held back, since they are bound to one of those; see {@link StreamWorkers}. */
     private final Set<ThreadSegment> heldWorkers = new HashSet<>();
@@ -299,7 +307,9 @@ public final class Vouchers {
         lateChanges.acquit(segment);
         lapsed.remove(segment);
         updateAttention();
-        segment.wake();
+        if (segment.takeAwaitsVoucher()) {
+            segment.wake();
+        }
         StreamWorkers.boundTo(segment).forEach(this::reviewWorker);
     }
 
@@ -326,6 +336,19 @@ public final class Vouchers {
 
     private void lapse(ThreadSegment segment) {
         holdBack(segment);
+        renewAtOnce(segment);
+    }
+
+    /** Whether a call in the lobby is vouched for long enough to begin. If not, its origin is asked. */
+    public boolean lastsOrRenew(ThreadSegment segment) {
+        boolean lasts = segment.coveredNanosLeft(local.loop.heldNanos()) > ENOUGH_TO_BEGIN_NANOS;
+        if (!lasts) {
+            renewAtOnce(segment);
+        }
+        return lasts;
+    }
+
+    private void renewAtOnce(ThreadSegment segment) {
         renew(segment);
         if (!askIsDue && !toAsk.isEmpty()) {
             askIsDue = true;
@@ -335,7 +358,7 @@ public final class Vouchers {
 
     /** Call for each active segment of another member's thread once a period. */
     void examine(ThreadSegment segment, long now) {
-        if (segment.voucherNanosLeft(now) < RENEW_BELOW_NANOS && needsVoucher(segment)) {
+        if (segment.voucherNanosLeft(now) < RENEW_BELOW_NANOS && needsVoucher(segment) && !segment.isInLobby()) {
             renew(segment);
         }
     }
@@ -385,7 +408,10 @@ public final class Vouchers {
     /** Call at each tick, and when this member is expelled. */
     public void forgetDead() {
         List.copyOf(heldWorkers).forEach(this::reviewWorker);
-        lapsed.removeIf(this::isOver);
+        if (++ticksSinceSweep > lapsed.size() / SWEPT_PER_TICK || local.expelled() != null || segments.isEmpty()) {
+            ticksSinceSweep = 0;
+            lapsed.removeIf(this::isOver);
+        }
         updateAttention();
     }
 

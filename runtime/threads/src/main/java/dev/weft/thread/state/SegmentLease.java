@@ -13,6 +13,9 @@ public abstract sealed class SegmentLease extends SegmentVoucher permits Segment
     /** The thread is in {@link #holdAtPoll}. Own thread only. */
     private boolean atPoll;
 
+    /** A step has been put off for want of a voucher. Any other wait goes on without a wake-up when that is renewed. */
+    private boolean awaitsVoucher;
+
     SegmentLease(long nowNanos) {
         super(nowNanos);
     }
@@ -30,6 +33,9 @@ public abstract sealed class SegmentLease extends SegmentVoucher permits Segment
     final boolean hasLeaseAndVoucher() {
         LocalMember local = segment().local;
         segment().upcalls.expireVouchers();
+        if (segment().takeWasInLobby()) {
+            segment().upcalls.leftLobby(segment());
+        }
         if (segment().releasedMonitor() != null && segment().lifetime() == null) {
             boolean hadLapsed = hasVoucherLapsed();
             segment().upcalls.woke(segment());
@@ -38,6 +44,7 @@ public abstract sealed class SegmentLease extends SegmentVoucher permits Segment
             }
         }
         if (needsVoucher()) {
+            awaitsVoucher = true;
             return false;
         }
         if (local.membership.leasedAt(local.loop.heldNanos())) {
@@ -52,6 +59,13 @@ public abstract sealed class SegmentLease extends SegmentVoucher permits Segment
         }
         stall();
         return false;
+    }
+
+    /** The voucher has been renewed. Returns whether the thread must be woken. */
+    public final boolean takeAwaitsVoucher() {
+        boolean awaits = awaitsVoucher;
+        awaitsVoucher = false;
+        return awaits;
     }
 
     /** An interrupted thread may pass a poll, and take back the monitor that it has waited on. */

@@ -104,7 +104,7 @@ public abstract sealed class SegmentParking extends SegmentActivity implements L
         woken = true;
         Thread parked = isBlocked() ? segment.thread : null;
         if (segment.lacksThread() && segment.hasHead()) {
-            segment.findThread(segment.isHurried() || isUrgent());
+            segment.wakeWithoutThread();
         } else if (parked != null && segment.isOrdinary()) {
             segment.loop().wakeOutsiders(() -> LockSupport.unpark(parked));
         } else {

@@ -37,6 +37,12 @@ public final class ThreadSegment extends SegmentHead {
     /** It has a {@linkplain Loop#submit job} in the queue, which is to bring it a Java thread. */
     private boolean awaitsJob;
 
+    /** Its call waits in the {@code Lobby}. */
+    private boolean isInLobby;
+
+    /** It has, and has taken no step since. So nobody may have looked at its voucher, or at the members that it needs. */
+    private boolean wasInLobby;
+
     /** The innermost frame here. Written by the segment's own thread, under the lock. */
     @Nullable
     Frame frame;
@@ -92,6 +98,7 @@ public final class ThreadSegment extends SegmentHead {
     public void attachThread(Thread runner) {
         thread = runner;
         awaitsJob = false;
+        isInLobby = false;
     }
 
     /** Whether it has unwound frames, or a call that has just come, and no Java thread. */
@@ -101,14 +108,36 @@ public final class ThreadSegment extends SegmentHead {
 
     /**
      * Whether nothing here can run before a message comes or its wait ends, nor would if it died: its frames are unwound, and have no
-     * handler, task, private lock or unsaved write. So it needs no voucher, and its death waits for no Java thread.
+     * handler, task, private lock or unsaved write. Or its call waits in the lobby. So it needs no voucher, and its death waits for no Java thread.
      */
     public boolean isDormant() {
-        return !awaitsJob
-                && frame != null
-                && incomingCall() == null
-                && (!hasHead() || releasedMonitor() != null)
-                && diesUnseen();
+        boolean waits = frame != null && incomingCall() == null && (!hasHead() || releasedMonitor() != null);
+        return isInLobby || (!awaitsJob && waits && diesUnseen());
+    }
+
+    public boolean isInLobby() {
+        return isInLobby;
+    }
+
+    /** Whether the segment has nothing on this member but a call that has not begun. */
+    public boolean mayEnterLobby() {
+        return frame == null && heldMonitor() == null && !isDead() && diesUnseen();
+    }
+
+    /** It stays until it gets a job or a Java thread. */
+    public void enterLobby() {
+        isInLobby = true;
+        wasInLobby = true;
+        upcalls.stepped(this);
+    }
+
+    /** True once, before the first step after a wait in the lobby. */
+    boolean takeWasInLobby() {
+        if (!wasInLobby) {
+            return false;
+        }
+        wasInLobby = false;
+        return true;
     }
 
     /** Whether it would run nothing if it died now. That holds if it is dormant, and also if it only awaits its turn for a Java thread. */
@@ -165,8 +194,18 @@ public final class ThreadSegment extends SegmentHead {
         }
     }
 
+    /** The head has been woken, and has no Java thread. A new call may have to wait for one. */
+    void wakeWithoutThread() {
+        if (isHurried() || isDead() || frame != null) {
+            findThread(isHurried() || isUrgent());
+        } else if (!isInLobby) {
+            upcalls.callAwaitsThread(this);
+        }
+    }
+
     /** The head has work to do, and no Java thread. A job would wait behind those that this thread must overtake. */
-    void findThread(boolean overtakes) {
+    public void findThread(boolean overtakes) {
+        isInLobby = false;
         if (overtakes) {
             upcalls.startThread(this);
         } else if (!awaitsJob) {

@@ -18,6 +18,9 @@ public interface Upcalls {
     /** Queues a job that brings it one in its turn. The segment has the head. */
     void submitJob(ThreadSegment segment);
 
+    /** The segment has a call and no frame. It is to {@linkplain ThreadSegment#findThread find a thread}, now or after a wait in the lobby. */
+    void callAwaitsThread(ThreadSegment segment);
+
     /** Declares the thread dead, unless it is already. */
     void kill(ThreadSegment segment, String reason);
 
@@ -26,6 +29,9 @@ public interface Upcalls {
 
     /** A waiter is about to go on. It may have been dormant, and so not looked at when its voucher lapsed or a member was lost. */
     void woke(ThreadSegment segment);
+
+    /** The same for a call that has waited in the lobby. */
+    void leftLobby(ThreadSegment segment);
 
     /** A step: done once the frame's thread may go on in it, as far as unsaved records are concerned. */
     boolean mayResume(Frame frame);

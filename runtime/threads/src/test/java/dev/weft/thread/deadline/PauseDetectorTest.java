@@ -27,6 +27,21 @@ class PauseDetectorTest {
         assertThat(loaded.isBusy()).isTrue();
     }
 
+    @Test
+    void aLoopThatReadsMessagesBetweenItsLateTicksIsBusyAndNotPaused() {
+        PauseDetector overloaded = new PauseDetector(0);
+        long now = 0;
+        for (int step = 1; step <= 30; step++) {
+            now += Limits.TICK_NANOS;
+            overloaded.runs(now);
+            if (step % 6 == 0) {
+                overloaded.tick(now, false);
+            }
+        }
+        assertThat(overloaded.isBusy()).isTrue();
+        assertThat(overloaded.withoutPauses(now)).isEqualTo(now);
+    }
+
     /** history/11 */
     @Test
     void threadsThatQueueThroughPausesShowNoLoad() {

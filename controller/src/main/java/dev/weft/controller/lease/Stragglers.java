@@ -11,7 +11,8 @@ import java.util.List;
  * Evicts a {@link Straggler}. Each step of a hand-over would wait for its next moment of running, and threads would go on failing meanwhile. A failover
  * needs nothing from it. It joins again as a backup, and is then left alone.
  *
- * <p>The map calls a node stalling for long after its last freeze. So it is evicted only while its renewal is overdue.
+ * <p>The map calls a node stalling for long after its last freeze. So it is evicted only while its renewal is overdue. A node that is
+ * merely slow stalls too, but renews in time. It fails no thread, which its eviction would, so it only hands its shards over.
  */
 final class Stragglers {
     /** Nodes that stall for one cause have all said so by then. */
@@ -35,6 +36,7 @@ final class Stragglers {
         return suspects.stream()
                 .filter(straggler ->
                         tick - sinceTick >= GATHERING_TICKS && watch.silenceTicks(straggler) >= OVERDUE_TICKS)
+                .filter(watch::keepsFreezing)
                 .<Command>map(straggler -> new Command.Evict(straggler, "it was frozen for most of the time"))
                 .toList();
     }

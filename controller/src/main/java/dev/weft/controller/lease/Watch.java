@@ -36,6 +36,11 @@ final class Watch {
     private static final int VERDICT_TICKS = Ticks.ofMillis(500);
     private static final int RECENT_GRANT_TICKS = Ticks.ofMillis(1_000);
 
+    /** A renewal that comes this long after the last shows a freeze of the whole process. A starved one is seldom so late. */
+    private static final int FROZEN_TICKS = Ticks.ofMillis(800);
+
+    private static final int FREEZES_IN_A_ROW = 3;
+
     private static final int MANY_MEMBERS = 64;
     private static final int SLOWNESS_WITH_MANY = 8;
 
@@ -65,6 +70,7 @@ final class Watch {
     private long lastGrantAt;
     private long tick = 1;
     private boolean evictionIsOverdue;
+    private boolean areManyQuiet;
 
     Watch(Loop loop) {
         this.loop = loop;
@@ -124,6 +130,11 @@ final class Watch {
         if (member.silence >= QUIET_TICKS && unproven < QUIET_TICKS) {
             member.returnedAt = tick;
         }
+        // A renewal that is repeated at once says nothing new.
+        if (tick - member.renewedAt >= RENEWAL_TICKS - 1) {
+            member.freezes = tick - member.renewedAt >= FROZEN_TICKS ? member.freezes + 1 : 0;
+        }
+        member.renewedAt = tick;
         member.silence = Math.min(member.silence, unproven);
         member.cause = Cause.UNHEARD;
         return acknowledgedTick != 0 && unproven == 0;
@@ -159,14 +170,26 @@ final class Watch {
         long quiet = members.values().stream()
                 .filter(member -> member.silence >= QUIET_TICKS)
                 .count();
-        if (tick % slowness(quiet) == 0) {
+        boolean wereManyQuiet = areManyQuiet;
+        areManyQuiet = slowness(quiet) == SLOWNESS_WITH_MANY;
+        if (wereManyQuiet && !areManyQuiet) {
+            members.values().forEach(this::countAnew);
+        } else if (tick % slowness(quiet) == 0) {
             members.values().forEach(member -> member.silence++);
         }
         // Members must not wait for slow blame to bring their errors.
-        evictionIsOverdue = slowness(quiet) == SLOWNESS_WITH_MANY
+        evictionIsOverdue = areManyQuiet
                 || members.values().stream().anyMatch(member -> member.silence >= SILENT_TICKS + VERDICT_TICKS);
         long now = loop.nanoTime();
         granted.values().removeIf(last -> now - last.overAt >= 0);
+    }
+
+    /** The others are heard again. What has silenced all may take longer to let go of some, so those get the whole limit from now. */
+    private void countAnew(Heard member) {
+        if (member.silence >= QUIET_TICKS && member.silence < SILENT_TICKS) {
+            member.silence = 0;
+            member.returnedAt = tick;
+        }
     }
 
     /**
@@ -218,6 +241,12 @@ final class Watch {
     /** Whether some member is still in the view, though this controller has long called it silent. */
     synchronized boolean isEvictionOverdue() {
         return evictionIsOverdue;
+    }
+
+    /** Whether its last renewals show that its whole process, and not only its main loop, keeps standing still. */
+    synchronized boolean keepsFreezing(long incarnation) {
+        Heard member = members.get(incarnation);
+        return member != null && member.freezes >= FREEZES_IN_A_ROW;
     }
 
     synchronized boolean isQuiet(long incarnation) {
@@ -286,6 +315,11 @@ final class Watch {
     private static final class Heard {
         long silence;
         long returnedAt;
+        long renewedAt;
+
+        /** How many renewals in a row have shown a freeze. */
+        int freezes;
+
         long epoch;
         Cause cause = Cause.UNHEARD;
 

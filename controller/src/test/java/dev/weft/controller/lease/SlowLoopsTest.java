@@ -6,9 +6,14 @@ import dev.weft.controller.lease.FakeCluster.Member;
 import dev.weft.controller.state.Command;
 import dev.weft.membership.View;
 import dev.weft.membership.protocol.Departure;
+import dev.weft.membership.protocol.Encodings;
 import dev.weft.membership.protocol.ToController;
 import dev.weft.model.ThreadId;
 import dev.weft.net.Network;
+import dev.weft.placement.Layout;
+import dev.weft.placement.Node;
+import dev.weft.placement.Report;
+import dev.weft.placement.Straggler;
 import dev.weft.wire.In;
 import java.util.HashSet;
 import java.util.List;
@@ -144,6 +149,57 @@ class SlowLoopsTest {
         world.run(9_000);
         assertThat(cluster.status().evictions()).isEmpty();
         world.await(5_000, () -> a.view().members().size() == 3);
+    }
+
+    @Test
+    void thoseThatComeBackFromItLaterThanTheRestHaveTheWholeLimitAndNoMore() {
+        List<Member> clients = IntStream.range(0, 70)
+                .mapToObj(i -> cluster.client("x" + i, "app"))
+                .toList();
+        cluster.settle();
+        clients.forEach(client -> client.host.pause());
+        world.run(9_000);
+        clients.stream().skip(2).forEach(client -> client.host.resume());
+        world.run(2_500);
+        clients.getFirst().host.resume();
+        world.run(1_000);
+        assertThat(cluster.status().evictions()).extracting(Departure::title).containsExactly("client x1");
+    }
+
+    @Test
+    void aStallingNodeWhoseProcessRunsHandsItsShardsOverAndStays() {
+        makeStraggler();
+        for (int turn = 0; turn < 20; turn++) {
+            a.host.stall();
+            world.run(900);
+            a.host.pause();
+            world.run(turn % 2 == 0 ? 150 : 300);
+            a.host.resume();
+            a.host.endStall();
+        }
+        assertThat(cluster.status().evictions()).isEmpty();
+    }
+
+    @Test
+    void oneWhoseProcessKeepsFreezingIsEvicted() {
+        makeStraggler();
+        for (int turn = 0; turn < 4; turn++) {
+            a.host.pause();
+            world.run(920);
+            a.host.resume();
+            world.run(80);
+        }
+        assertThat(cluster.status().evictions()).singleElement().asString().contains("frozen for most of the time");
+    }
+
+    private void makeStraggler() {
+        Layout layout = (Layout) a.view().shards();
+        for (int shard = 0; shard < layout.count(); shard++) {
+            byte[] whole = Encodings.bytes(new Report(shard, layout.entry(shard).revision(), Report.Kind.WHOLE, 0));
+            cluster.members.forEach(member -> member.client.place(whole));
+        }
+        a.client.place(Encodings.bytes(Report.of(Node.Condition.STALLING)));
+        world.await(2_000, () -> !Straggler.of((Layout) b.view().shards()).isEmpty());
     }
 
     @Test

@@ -32,7 +32,8 @@ final class IncomingArguments {
     long take(Route call, byte[] payload) {
         if (call.isTurnedAway) {
             throw new RefusedError("A call to " + call.ref + " was not run, because the memory of "
-                    + local.nameOf(local.self) + " is full of calls that wait for its cores. Make fewer calls at a time, "
+                    + local.nameOf(local.self)
+                    + " is full of calls that wait for its cores. Make fewer calls at a time, "
                     + "spread them over more objects, or give the nodes more cores.");
         }
         long size = LargeTransfers.countedBytes(payload);

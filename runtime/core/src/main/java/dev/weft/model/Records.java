@@ -1,5 +1,6 @@
 package dev.weft.model;
 
+import dev.weft.jdk.RawBytes;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.Out;
 
@@ -82,6 +83,26 @@ public final class Records {
 
     private static IllegalArgumentException malformed() {
         return new IllegalArgumentException("malformed input: a record is cut short");
+    }
+
+    // These three are for a record that is known to lie whole in its array. They check nothing, since every hop reads
+    // each record of a set several times.
+
+    /** Its length in the low half, and its shard in the top three bytes. */
+    public static long knownHead(byte[] run, int at) {
+        return RawBytes.get64(run, RawBytes.FIRST_BYTE + at);
+    }
+
+    public static long knownStamp(byte[] run, int at) {
+        return RawBytes.get64(run, RawBytes.FIRST_BYTE + STAMP + at);
+    }
+
+    public static long knownRound(byte[] run, int at) {
+        return RawBytes.get64(run, RawBytes.FIRST_BYTE + ROUND + at);
+    }
+
+    public static int shardIn(long head) {
+        return (int) (head >>> (Integer.SIZE + Byte.SIZE));
     }
 
     public static int kind(byte[] run, int at) {

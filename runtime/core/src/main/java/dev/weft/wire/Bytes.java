@@ -1,5 +1,6 @@
 package dev.weft.wire;
 
+import dev.weft.jdk.RawBytes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -67,15 +68,27 @@ public final class Bytes {
 
     /** How many of the bytes in that range are those that the other array begins with. The JDK's way suits only long runs. */
     public static int sharedLength(byte[] bytes, int from, int length, byte[] other) {
-        int most = Math.min(length, other.length);
-        int same = 0;
-        while (same <= most - Long.BYTES && i64(bytes, from + same) == i64(other, same)) {
-            same += Long.BYTES;
+        return sharedLength(bytes, from, other, 0, Math.min(length, other.length));
+    }
+
+    /** For how many bytes, of at most so many, the arrays are the same from those places on. */
+    public static int sharedLength(byte[] one, int oneFrom, byte[] other, int otherFrom, int most) {
+        if ((oneFrom | otherFrom | most) < 0 || most > one.length - oneFrom || most > other.length - otherFrom) {
+            throw new IndexOutOfBoundsException(most);
         }
-        while (same < most && bytes[from + same] == other[same]) {
+        long oneAt = RawBytes.FIRST_BYTE + oneFrom;
+        long otherAt = RawBytes.FIRST_BYTE + otherFrom;
+        long same = 0;
+        for (; same <= most - Long.BYTES; same += Long.BYTES) {
+            long difference = RawBytes.get64(one, oneAt + same) ^ RawBytes.get64(other, otherAt + same);
+            if (difference != 0) {
+                return (int) same + Long.numberOfTrailingZeros(difference) / Byte.SIZE;
+            }
+        }
+        while (same < most && RawBytes.get8(one, oneAt + same) == RawBytes.get8(other, otherAt + same)) {
             same++;
         }
-        return same;
+        return (int) same;
     }
 
     /** As {@code Arrays.copyOfRange}, whose quick form a crowded node's compiler does not use. */

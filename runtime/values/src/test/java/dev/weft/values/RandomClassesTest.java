@@ -14,11 +14,20 @@ import java.lang.constant.ConstantDescs;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
+import java.util.AbstractMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
+import java.util.SequencedMap;
+import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -33,6 +42,14 @@ class RandomClassesTest {
             boolean.class, byte.class, char.class, short.class, int.class, float.class, long.class, double.class);
     private static final List<Class<?>> SCALARS = List.of(String.class, Integer.class, Long.class, Boolean.class);
 
+    /** The fields of the last two kinds nearly always hold only scalars, and so leave their classes flat. */
+    private static final List<List<Class<?>>> COLLECTIONS = List.of(
+            List.of(),
+            List.of(),
+            List.of(List.class, Map.class),
+            List.of(Collection.class, AbstractMap.class, Collection.class),
+            List.of(Set.class, SequencedMap.class, Deque.class));
+
     private final Codecs codecs = new Codecs();
 
     @ParameterizedTest
@@ -40,7 +57,7 @@ class RandomClassesTest {
     void everyWayGivesTheBytesOfTheWalk(int seed) throws Exception {
         Random random = new Random(seed);
         for (int i = 0; i < CLASSES; i++) {
-            Class<?> type = define("Generated" + seed + "_" + i, random, i % 5 == 4);
+            Class<?> type = define("Generated" + seed + "_" + i, random, COLLECTIONS.get(i % COLLECTIONS.size()));
             Object body = RawMemory.blank(type);
             Field[] fields = type.getFields();
             for (Field field : fields) {
@@ -122,8 +139,9 @@ class RandomClassesTest {
         return out.toBytes();
     }
 
-    private static Class<?> define(String name, Random random, boolean hasCollections) throws IllegalAccessException {
-        List<Class<?>> types = new ArrayList<>(hasCollections ? List.of(List.class, Map.class) : List.of());
+    private static Class<?> define(String name, Random random, List<Class<?>> collections)
+            throws IllegalAccessException {
+        List<Class<?>> types = new ArrayList<>(collections);
         for (int left = random.nextInt(14); left > 0; left--) {
             Class<?> number = NUMBERS.get(random.nextInt(NUMBERS.size()));
             types.add(
@@ -177,7 +195,7 @@ class RandomClassesTest {
             }
             return array;
         }
-        if (!type.isPrimitive() && random.nextInt(8) == 0) {
+        if (!type.isPrimitive() && random.nextInt(SCALARS.contains(type) ? 8 : 40) == 0) {
             return null;
         }
         return switch (type.getSimpleName()) {
@@ -191,7 +209,18 @@ class RandomClassesTest {
             case "double" -> random.nextDouble();
             case "String" -> (random.nextBoolean() ? "tü" : "t€").repeat(random.nextInt(34));
             case "List" -> new ArrayList<>(map(random).values());
-            default -> map(random);
+            case "Map" -> map(random);
+            case "Collection" ->
+                random.nextInt(20) == 0
+                        ? new HashSet<>(scalars(random).values())
+                        : new ArrayList<>(scalars(random).values());
+            case "AbstractMap" -> scalars(random);
+            case "Set" -> new HashSet<>(scalars(random).keySet());
+            case "SequencedMap" -> new LinkedHashMap<>(scalars(random));
+            default ->
+                new ArrayDeque<>(scalars(random).values().stream()
+                        .filter(Objects::nonNull)
+                        .toList());
         };
     }
 
@@ -203,5 +232,19 @@ class RandomClassesTest {
             map.computeIfAbsent(any(key, random), _ -> any(random.nextBoolean() ? int[].class : key, random));
         }
         return map;
+    }
+
+    private static Map<Object, Object> scalars(Random random) {
+        Map<Object, Object> map = new HashMap<>(1 << random.nextInt(8));
+        for (int left = random.nextInt(30); left > 0; left--) {
+            Class<?> key = SCALARS.get(random.nextInt(SCALARS.size()));
+            Object value = any(random.nextInt(500) == 0 ? int[].class : key, random);
+            map.computeIfAbsent(shortened(any(key, random), random), _ -> shortened(value, random));
+        }
+        return map;
+    }
+
+    private static Object shortened(Object value, Random random) {
+        return value instanceof String text && text.length() > 60 && random.nextInt(20) > 0 ? text.substring(3) : value;
     }
 }

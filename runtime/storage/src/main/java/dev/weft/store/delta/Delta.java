@@ -21,6 +21,9 @@ public final class Delta {
     private static final int MIN_INDEXED_BYTES = 512;
     private static final int MAX_SAMPLES = 4096;
 
+    /** From this length on the JDK compares sooner. */
+    private static final int LONG_RUN = 256;
+
     private byte[] old = Bytes.NONE;
     private int oldStart;
     private int oldLength;
@@ -94,8 +97,12 @@ public final class Delta {
         if (from < 0 || from > oldLength - MIN_RUN || Bytes.i64(old, oldStart + from) != Bytes.i64(value, at)) {
             return;
         }
-        int same = Arrays.mismatch(old, oldStart + from, oldStart + oldLength, value, at, value.length);
-        int length = same < 0 ? value.length - at : same;
+        int most = Math.min(oldLength - from, value.length - at);
+        int length = Bytes.sharedLength(old, oldStart + from, value, at, Math.min(most, LONG_RUN));
+        if (length == LONG_RUN) {
+            int same = Arrays.mismatch(old, oldStart + from, oldStart + oldLength, value, at, value.length);
+            length = same < 0 ? most : same;
+        }
         if (length > run) {
             run = length;
             shift = candidate;

@@ -7,6 +7,7 @@ import dev.weft.jdk.RawBytes;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.Out;
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * The bytes that change in place in a small value, whose length stays. It is a reusable buffer, which the store copies into a
@@ -66,40 +67,37 @@ public final class Edits {
         if (length != after.length || length > MAX_BYTES || length > before.length) {
             return false;
         }
-        for (int at = nextDifference(before, after, 0, length);
-                at < length;
-                at = nextDifference(before, after, at + Long.BYTES, length)) {
-            long word = word(after, length, at);
-            long difference = word ^ word(before, length, at);
+        int whole = length & ~COUNT_MASK;
+        for (long at = 0; at < whole; at += Long.BYTES) {
+            long raw = FIRST_BYTE + at;
+            long word = get64(after, raw);
+            long difference = word ^ get64(before, raw);
             if (difference != 0) {
-                // A record is logged about ten times, and a changed number mostly keeps its high bytes.
-                int first = Long.numberOfTrailingZeros(difference) / Byte.SIZE;
-                int end = Long.BYTES - Long.numberOfLeadingZeros(difference) / Byte.SIZE;
-                add(at + first, word >>> (first * Byte.SIZE), end - first);
+                addChange((int) at, word, difference);
+                if (length > SMALL_BYTES && size > length / 8) {
+                    return false;
+                }
+            } else if (at + 3 * Long.BYTES < whole
+                    && ((get64(before, raw + Long.BYTES) ^ get64(after, raw + Long.BYTES))
+                                    | (get64(before, raw + 2 * Long.BYTES) ^ get64(after, raw + 2 * Long.BYTES))
+                                    | (get64(before, raw + 3 * Long.BYTES) ^ get64(after, raw + 3 * Long.BYTES)))
+                            == 0) {
+                at += 3 * Long.BYTES;
             }
-            if (length > SMALL_BYTES && size > length / 8) {
-                return false;
-            }
+        }
+        long last = word(after, length, whole);
+        long difference = last ^ word(before, length, whole);
+        if (difference != 0) {
+            addChange(whole, last, difference);
         }
         return true;
     }
 
-    /** The first word from that one on that differs, or that reaches past the length, which both arrays have. */
-    private static int nextDifference(byte[] one, byte[] other, int from, int length) {
-        long at = FIRST_BYTE + from;
-        long last = FIRST_BYTE + length - Long.BYTES;
-        while (at + 3 * Long.BYTES <= last
-                && ((get64(one, at) ^ get64(other, at))
-                                | (get64(one, at + Long.BYTES) ^ get64(other, at + Long.BYTES))
-                                | (get64(one, at + 2 * Long.BYTES) ^ get64(other, at + 2 * Long.BYTES))
-                                | (get64(one, at + 3 * Long.BYTES) ^ get64(other, at + 3 * Long.BYTES)))
-                        == 0) {
-            at += 4 * Long.BYTES;
-        }
-        while (at <= last && get64(one, at) == get64(other, at)) {
-            at += Long.BYTES;
-        }
-        return (int) (at - FIRST_BYTE);
+    /** A record is logged about ten times, and a changed number mostly keeps its high bytes. So this takes only those that differ. */
+    private void addChange(int at, long word, long difference) {
+        int first = Long.numberOfTrailingZeros(difference) >>> 3;
+        int end = Long.BYTES - (Long.numberOfLeadingZeros(difference) >>> 3);
+        add(at + first, word >>> (first * Byte.SIZE), end - first);
     }
 
     /** The word at that offset of a value that ends at {@code length}, with zeros past that. */
@@ -107,14 +105,11 @@ public final class Edits {
         if (at <= length - Long.BYTES) {
             return Bytes.i64(value, at);
         }
-        if (length >= Long.BYTES && at < length) {
-            return Bytes.i64(value, length - Long.BYTES) >>> ((at + Long.BYTES - length) * Byte.SIZE);
-        }
-        long word = 0;
-        for (int i = length - 1; i >= at; i--) {
-            word = word << Byte.SIZE | (value[i] & 0xFF);
-        }
-        return word;
+        Objects.checkIndex(length, value.length + 1);
+        // In a short array it reads a part of the header, and shifts that out.
+        return at >= length
+                ? 0
+                : get64(value, FIRST_BYTE + length - Long.BYTES) >>> ((at + Long.BYTES - length) * Byte.SIZE);
     }
 
     private void add(int offset, long bits, int count) {
@@ -123,8 +118,8 @@ public final class Edits {
             bytes = Arrays.copyOf(bytes, 2 * bytes.length);
         }
         byte[] to = bytes;
-        Bytes.setI32(to, at, offset << COUNT_BITS | (count - 1));
-        Bytes.setI64(to, at + HEAD_BYTES, bits);
+        RawBytes.put16(to, FIRST_BYTE + at, offset << COUNT_BITS | (count - 1));
+        RawBytes.put64(to, FIRST_BYTE + at + HEAD_BYTES, bits);
         size = at + HEAD_BYTES + count;
     }
 

@@ -1,9 +1,13 @@
 package dev.weft.store.table;
 
+import static dev.weft.jdk.RawBytes.FIRST_BYTE;
+import static dev.weft.jdk.RawBytes.get64;
+
 import dev.weft.jdk.RawBytes;
 import dev.weft.store.delta.Edits;
 import dev.weft.store.table.Patterns.Pattern;
 import dev.weft.wire.Bytes;
+import java.util.Objects;
 
 /** Makes a whole {@link Cell} on the heap, since its place depends on its size. */
 final class CellDraft {
@@ -45,20 +49,25 @@ final class CellDraft {
         byte[] common = pattern.value();
         Bytes.setI64(cell, 0, version);
         Bytes.setI32(cell, Cell.SHAPE, Cell.shape(pattern, mask - Cell.KEY, length));
-        for (int first = 0; first < length; first += Long.SIZE) {
-            int bits = 0;
-            for (int i = 0, from = first; i < Byte.SIZE && from < length; i++, from += Long.BYTES) {
-                long word = from <= length - Long.BYTES
-                        ? Bytes.i64(value, at + from)
-                        : Edits.word(value, at + length, at + from);
-                // Which words differ cannot be predicted, so this does not branch on that.
-                long difference = word ^ Bytes.i64(common, from);
-                int differs = (int) ((difference | -difference) >>> 63);
-                Bytes.setI64(cell, next, word);
-                next += differs * Long.BYTES;
-                bits |= differs << i;
+        long from = FIRST_BYTE + Objects.checkFromIndexSize(at, length, value.length);
+        Objects.checkIndex(length, common.length + 1);
+        int whole = length >>> 3;
+        int count = (length + Long.BYTES - 1) >>> 3;
+        long last = Edits.word(value, at + length, at + whole * Long.BYTES);
+        int bits = 0;
+        for (int i = 0; i < count; i++) {
+            long offset = (long) i * Long.BYTES;
+            long word = i < whole ? get64(value, from + offset) : last;
+            // Which words differ cannot be predicted, so this does not branch on that.
+            long difference = word ^ get64(common, FIRST_BYTE + offset);
+            int differs = (int) ((difference | -difference) >>> 63);
+            RawBytes.put64(cell, FIRST_BYTE + next, word);
+            next += differs * Long.BYTES;
+            bits |= differs << (i & 7);
+            if ((i & 7) == 7 || i == count - 1) {
+                cell[mask + (i >>> 3)] = (byte) bits;
+                bits = 0;
             }
-            cell[mask + (first >>> 6)] = (byte) bits;
         }
         size = next;
     }
@@ -73,6 +82,6 @@ final class CellDraft {
 
     /** To a raw address that has room for it. */
     void copyTo(long place) {
-        RawBytes.copy(bytes, RawBytes.FIRST_BYTE, null, place, size);
+        RawBytes.copy(bytes, FIRST_BYTE, null, place, size);
     }
 }

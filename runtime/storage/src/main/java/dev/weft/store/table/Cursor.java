@@ -74,7 +74,9 @@ public final class Cursor implements Delta.Follower {
     Cursor at(Table in, int itsAddress) {
         table = in;
         address = itsAddress;
-        view();
+        if (!CellHeap.isLarge(itsAddress)) {
+            view(in.cells, itsAddress);
+        }
         return this;
     }
 
@@ -90,17 +92,17 @@ public final class Cursor implements Delta.Follower {
     }
 
     private boolean take(int itsSlot) {
+        int found = itsSlot < 0 ? 0 : bucket.address(itsSlot);
         slot = itsSlot;
-        address = itsSlot < 0 ? 0 : bucket.address(itsSlot);
-        view();
-        return address != 0;
+        address = found;
+        if (found != 0 && !CellHeap.isLarge(found)) {
+            view(table.cells, found);
+        }
+        return found != 0;
     }
 
-    private void view() {
-        if (address != 0 && !CellHeap.isLarge(address)) {
-            CellHeap cells = table.cells;
-            pattern = cells.patterns.get(cell.view(cells.place(address)));
-        }
+    private void view(CellHeap cells, int small) {
+        pattern = cells.patterns.get(cell.view(cells.place(small)));
     }
 
     // What follows needs an entry to have been found.

@@ -46,9 +46,10 @@ final class KnownRecords {
 
     /** Of the record that starts there. No member holds a record that is lost, so one that the horizon has passed is saved. */
     int placeOf(byte[] set, int at) {
-        int shard = Records.shard(set, at);
-        long stamp = Records.stamp(set, at);
-        long round = Records.round(set, at);
+        return placeOf(Records.shard(set, at), Records.stamp(set, at), Records.round(set, at));
+    }
+
+    int placeOf(int shard, long stamp, long round) {
         if (round < horizonRound && horizon.hasPassed(shard, round)) {
             return SAVED;
         }
@@ -82,14 +83,19 @@ final class KnownRecords {
         return true;
     }
 
-    /** Gives that place to the records in the range, and returns their number. */
+    /** Gives that place to the records in the range, which are whole, and returns their number. */
     int setPlace(byte[] set, int from, int to, int place) {
         long[] table = slots;
         int count = 0;
-        for (int at = from; at < to; at += Records.length(set, at), count++) {
-            int shard = Records.shard(set, at);
-            long stamp = Records.stamp(set, at);
-            long[] marks = withRoomFor(shard);
+        long[] marks = byShard;
+        for (int at = from; at < to; count++) {
+            long head = Records.knownHead(set, at);
+            int shard = Records.shardIn(head);
+            long stamp = Records.knownStamp(set, at);
+            at += (int) head;
+            if (2 * shard + 1 >= marks.length) {
+                marks = grow(shard);
+            }
             if (!covers(marks[2 * shard], stamp)) {
                 int slot = slot(shard, stamp);
                 marks[2 * shard + 1] = Math.max(marks[2 * shard + 1], stamp);

@@ -113,7 +113,7 @@ public final class MemberRecords implements RecordSets {
         long highestRound = 0;
         for (int at = start; at < set.length; ) {
             int end = Records.end(set, at, set.length);
-            highestRound = Math.max(highestRound, Records.round(set, at));
+            highestRound = Math.max(highestRound, Records.knownRound(set, at));
             at = end;
         }
         // A record that is known to be saved as a guest has been here before, and is remembered.

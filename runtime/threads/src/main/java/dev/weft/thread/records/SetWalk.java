@@ -211,33 +211,41 @@ final class SetWalk {
         KnownRecords places = known;
         int logsPlace = log == null ? KnownRecords.SAVED : log.id;
         int logsShard = log == null ? -1 : log.shard;
+        int logsTerm = log == null ? 0 : log.term;
+        boolean repeats = mayRepeat;
         int room = bound - found.size();
+        long highest = highestRound;
+        int looked = 0;
         int from = start;
         int at = start;
         while (at < set.length) {
-            int length = Records.length(set, at);
-            int shard = Records.shard(set, at);
-            int place = places.placeOf(set, at);
-            steps++;
+            long head = Records.knownHead(set, at); // a set is checked when it arrives
+            int length = (int) head;
+            int shard = Records.shardIn(head);
+            long stamp = Records.knownStamp(set, at);
+            long round = Records.knownRound(set, at);
+            int place = places.placeOf(shard, stamp, round);
+            looked++;
             if (place == KnownRecords.SAVED
                     || place == logsPlace
-                    || (shard == logsShard && log != null && Stamp.term(Records.stamp(set, at)) == log.term)
-                    || (mayRepeat && !met.add(shard, Records.stamp(set, at)))) {
+                    || (shard == logsShard && Stamp.term(stamp) == logsTerm)
+                    || (repeats && !met.add(shard, stamp))) {
                 copy(set, from, at);
                 from = at + length;
             } else if (length > room) {
-                copy(set, from, at);
                 excessShard = shard;
-                excessStamp = Records.stamp(set, at);
-                return false;
+                excessStamp = stamp;
+                break;
             } else {
                 room -= length;
-                highestRound = Math.max(highestRound, Records.round(set, at));
+                highest = Math.max(highest, round);
             }
             at += length;
         }
         copy(set, from, at);
-        return true;
+        highestRound = highest;
+        steps += looked;
+        return at >= set.length;
     }
 
     private void copy(byte[] set, int from, int to) {

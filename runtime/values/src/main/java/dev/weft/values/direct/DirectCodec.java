@@ -56,7 +56,7 @@ public final class DirectCodec {
             }
             if (!Scalars.write(value, out) && value != null) {
                 FlatCodec flat = hasObject ? null : shapes.maybeFlatForCalls(value.getClass());
-                if (flat == null || flat.write(value, out, compared) == null) {
+                if (flat == null || writeBy(flat, value, out, compared) == null) {
                     return false;
                 }
                 hasObject = true;
@@ -106,7 +106,7 @@ public final class DirectCodec {
                 }
                 in.rewind(at);
                 Object value = shape.blank();
-                if (flat.read(value, in) == null) {
+                if (readBy(flat, value, in) == null) {
                     return null;
                 }
                 values[i] = value;
@@ -124,7 +124,7 @@ public final class DirectCodec {
         int start = out.size();
         FlatCodec flat = shape instanceof FieldsShape fields && fields.isAlwaysItsFields() ? fields.flat() : null;
         Object[] objects =
-                flat == null ? null : flat.write(body, out.u8(Tag.VERSION).u8(1), maybeCompared());
+                flat == null ? null : writeBy(flat, body, out.u8(Tag.VERSION).u8(1), maybeCompared());
         if (objects != null) {
             return new FirstObjects(objects, objects.length);
         }
@@ -155,11 +155,29 @@ public final class DirectCodec {
     }
 
     private static @Nullable ObjectTable readFlatState(FlatCodec flat, In in, Object blank) {
-        try {
-            Object[] objects = flat.read(blank, in);
-            return objects != null && in.remaining() == 0 ? new FirstObjects(objects, objects.length) : null;
-        } catch (RuntimeException _) {
-            return null;
+        Object[] objects = readBy(flat, blank, in);
+        return objects != null && in.remaining() == 0 ? new FirstObjects(objects, objects.length) : null;
+    }
+
+    private static Object @Nullable [] writeBy(
+            FlatCodec flat, Object value, Out out, @Nullable ConstantFinder compared) {
+        Object[] objects = flat.write(value, out, compared);
+        if (objects == null) {
+            flat.failed();
         }
+        return objects;
+    }
+
+    private static Object @Nullable [] readBy(FlatCodec flat, Object blank, In in) {
+        Object[] objects;
+        try {
+            objects = flat.read(blank, in);
+        } catch (RuntimeException _) {
+            objects = null;
+        }
+        if (objects == null) {
+            flat.failed();
+        }
+        return objects;
     }
 }

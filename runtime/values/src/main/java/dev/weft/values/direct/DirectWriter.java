@@ -111,13 +111,10 @@ final class DirectWriter implements WriteContext {
     void writeParts(@Nullable Object[] parts) {
         Out to = out.varint(parts.length);
         for (int next = 0; next < parts.length; ) {
-            Object part = parts[next];
-            boolean isNumber = !mayMeetCompared && (part instanceof Long || part instanceof Integer);
-            int after = isNumber ? Scalars.writeNumbers(parts, next, to) : next;
-            if (after == next && (mayMeetCompared || !Scalars.write(part, to))) {
-                write(part);
+            next = mayMeetCompared ? next : Scalars.writeRow(parts, next, to);
+            if (next < parts.length) {
+                write(parts[next++]);
             }
-            next = Math.max(after, next + 1);
             NeedsWalk.unless(to.size() <= end);
         }
     }

@@ -43,6 +43,9 @@ final class FieldsShape extends Shape {
     private @Nullable FlatCodec flat;
     private int uses;
 
+    /** For each reference, the class of what it has held lately, until the code is made. */
+    private final @Nullable Class<?>[] likely;
+
     FieldsShape(ObjectCodec codec, Shapes shapes) {
         super(codec);
         objects = codec;
@@ -53,6 +56,7 @@ final class FieldsShape extends Shape {
         references = Arrays.stream(codec.references())
                 .map(slot -> describe(slot, shapes))
                 .toArray(Reference[]::new);
+        likely = new Class<?>[references.length];
     }
 
     static boolean suits(ObjectCodec codec) {
@@ -71,12 +75,15 @@ final class FieldsShape extends Shape {
     @Nullable
     FlatCodec flat() {
         FlatCodec known = flat;
-        return known != null || uses > USES_BEFORE_GENERATING ? known : countUse();
+        if (known != null) {
+            return known.skips() ? null : known;
+        }
+        return uses > USES_BEFORE_GENERATING ? null : countUse();
     }
 
     private @Nullable FlatCodec countUse() {
         if (uses++ == USES_BEFORE_GENERATING) {
-            FlatLayout layout = FlatLayout.maybeOf(objects, declaration, shapes);
+            FlatLayout layout = FlatLayout.maybeOf(objects, declaration, likely.clone(), shapes);
             flat = layout == null ? null : FlatGenerator.generate(layout);
         }
         return flat;
@@ -94,8 +101,9 @@ final class FieldsShape extends Shape {
         int at = out.varint(length).skip(length);
         numbers.copyOut(value, out.array(), at); // it checks the value's class
         out.varint(references.length);
-        for (Reference field : references) {
-            Object part = RawMemory.getReference(value, field.offset);
+        for (int i = 0; i < references.length; i++) {
+            Reference field = references[i];
+            Object part = note(i, RawMemory.getReference(value, field.offset));
             if (field.arrays == null || part == null) {
                 writer.write(part);
             } else {
@@ -113,11 +121,19 @@ final class FieldsShape extends Shape {
         NeedsWalk.unless(in.varint() == length);
         numbers.copyIn(in.array(), in.skip(length), value); // it checks the value's class
         NeedsWalk.unless(in.varint() == references.length);
-        for (Reference field : references) {
+        for (int i = 0; i < references.length; i++) {
+            Reference field = references[i];
             Object part = field.arrays == null ? reader.read() : reader.readArray(field.arrays);
-            RawMemory.putReference(value, field.offset, field.declared.cast(part)); // the store checks no type
+            RawMemory.putReference(value, field.offset, note(i, field.declared.cast(part))); // the store checks no type
         }
         return value;
+    }
+
+    private @Nullable Object note(int field, @Nullable Object part) {
+        if (uses <= USES_BEFORE_GENERATING && part != null && likely[field] != part.getClass()) {
+            likely[field] = part.getClass();
+        }
+        return part;
     }
 
     Object blank() {

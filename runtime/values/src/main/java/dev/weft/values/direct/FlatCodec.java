@@ -10,21 +10,55 @@ import dev.weft.wire.Out;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The code for one <em>flat</em> class, whose fields hold only numbers, {@link Scalars} and arrays of numbers. If such an object is the
+ * The code for one <em>flat</em> class, whose fields hold only numbers, {@link Scalars}, arrays of numbers and {@linkplain FlatCollection collections of scalars}. If such an object is the
  * only one in its graph, all of its bytes but its data are known beforehand. So {@link FlatGenerator} makes straight code for them, which
  * needs no writer, no reader and no numbering. This class has what that code calls.
  *
- * <p>Both methods give the object and then its arrays, which is their order in the graph.
+ * <p>Both methods give the object and then its arrays and collections, which is their order in the graph.
  */
 abstract class FlatCodec {
     /** See {@link FlatLayout}. */
     private static final int MOST_ARRAY_BYTES = 1 << 16;
 
-    private static final long FIRST_BYTE = RawMemory.firstElement(byte[].class);
+    private static final long FIRST_BYTE = RawMemory.FIRST_BYTE;
+
+    /** After a graph that had another form, so many are not tried, if a try may list or fill a collection. */
+    private static final int REST = 8;
+
+    /** By their fields' places among the references. */
+    private @Nullable FlatCollection[] collections = {};
+
+    private int rest;
+
+    /** Threads race on it, which only changes who takes the short cut. */
+    private int toSkip;
+
+    final void use(FlatLayout layout) {
+        collections = layout.collections().toArray(FlatCollection[]::new);
+        rest = layout.hasCollections() ? REST : 0;
+    }
+
+    final void failed() {
+        toSkip = rest;
+    }
+
+    final boolean skips() {
+        return toSkip > 0 && toSkip-- > 0;
+    }
+
+    @SuppressWarnings("NullAway") // the generator names only fields that have one
+    final boolean writeCollection(int field, Object value, Out out, @Nullable ConstantFinder constants) {
+        return collections[field].write(value, out, constants);
+    }
+
+    @SuppressWarnings("NullAway")
+    final Object readCollection(int field, In in) {
+        return collections[field].read(in);
+    }
 
     /**
      * Writes the declaration of the value's type and all that follows. The value must be of exactly that class. Null, after some bytes,
-     * if an array is missing, large or held twice, or if a part is a long string or one of the constants.
+     * if an array or a collection is missing, large or held twice, or if a part is a long string or one of the constants.
      */
     abstract Object @Nullable [] write(Object value, Out out, @Nullable ConstantFinder constants);
 

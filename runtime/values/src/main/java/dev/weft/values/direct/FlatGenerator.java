@@ -17,6 +17,7 @@ import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -39,7 +40,8 @@ final class FlatGenerator {
     private final boolean writes;
     private final Label givesUp;
 
-    // Local variables: the buffer's array, the raw offset of the present run in it, and the arrays that have been met.
+    // Local variables: the buffer's array, the raw offset of the present run in it, and the arrays and collections that
+    // have been met.
     private final int bytes;
     private final int start;
     private final List<Integer> arrays = new ArrayList<>();
@@ -76,11 +78,14 @@ final class FlatGenerator {
                                         0,
                                         code -> new FlatGenerator(code, false).method(layout)));
         try {
-            return (FlatCodec) MethodHandles.lookup()
+            FlatCodec codec = (FlatCodec) MethodHandles.lookup()
                     .defineHiddenClass(file, true)
                     .lookupClass()
                     .getDeclaredConstructor()
                     .newInstance();
+            codec.use(layout);
+            VarHandle.releaseFence(); // other threads find it by a race
+            return codec;
         } catch (ReflectiveOperationException e) {
             throw JdkAccess.unchecked(e);
         }
@@ -89,7 +94,9 @@ final class FlatGenerator {
     private void method(FlatLayout layout) {
         run(layout.runs().getFirst());
         for (int i = 0; i < layout.references().size(); i++) {
-            if (writes) {
+            if (layout.collections().get(i) != null) {
+                collection(layout.references().get(i), i);
+            } else if (writes) {
                 writeReference(layout.references().get(i));
             } else {
                 readReference(layout.references().get(i));
@@ -194,6 +201,32 @@ final class FlatGenerator {
         inValue(slot);
         code.aload(part);
         call(RawMemory.class, "putReference", void.class, Object.class, long.class, Object.class);
+    }
+
+    private void collection(FieldSlot slot, int number) {
+        int part = code.allocateLocal(TypeKind.REFERENCE);
+        if (writes) {
+            inValue(slot);
+            call(RawMemory.class, "getReference", Object.class, Object.class, long.class);
+            code.dup().astore(part).ifnull(givesUp).aload(CONSTANTS).aload(part);
+            call(FlatCodec.class, "isNamed", boolean.class, ConstantFinder.class, Object.class);
+            code.ifne(givesUp);
+            arrays.forEach(earlier -> code.aload(part).aload(earlier).if_acmpeq(givesUp));
+            code.aload(0).loadConstant(number).aload(part).aload(BUFFER).aload(CONSTANTS);
+            code.invokevirtual(
+                    desc(FlatCodec.class),
+                    "writeCollection",
+                    type(boolean.class, int.class, Object.class, Out.class, ConstantFinder.class));
+            code.ifeq(givesUp);
+        } else {
+            code.aload(0).loadConstant(number).aload(BUFFER);
+            code.invokevirtual(desc(FlatCodec.class), "readCollection", type(Object.class, int.class, In.class))
+                    .astore(part);
+            inValue(slot); // the field has held an object of that very class
+            code.aload(part);
+            call(RawMemory.class, "putReference", void.class, Object.class, long.class, Object.class);
+        }
+        arrays.add(part);
     }
 
     /** Notes the array, and pushes it, where its elements begin, how many bytes they take, and the buffer. */

@@ -48,10 +48,10 @@ public final class Scalars {
     }
 
     /**
-     * Writes the longs and ints that begin at that index, for as long as the buffer has room. Returns the index of the first other
+     * Writes the longs, ints and short Latin-1 strings that begin at that index, for as long as the buffer has room. Returns the index of the first other
      * value. A collection is often a row of those, and this loop needs no call.
      */
-    public static int writeNumbers(@Nullable Object[] values, int from, Out out) {
+    public static int writeRow(@Nullable Object[] values, int from, Out out) {
         byte[] bytes = out.array();
         int at = out.size();
         int next = from;
@@ -66,14 +66,21 @@ public final class Scalars {
                 Bytes.setI32(bytes, at + 1, number);
                 at += 1 + Integer.BYTES;
             } else {
-                break;
+                byte[] own = value instanceof String text ? Text.maybeLatin1(text) : null;
+                if (own == null || own.length >= Tag.LONG_STRING || own.length > bytes.length - at - 2) {
+                    break;
+                }
+                bytes[at] = Tag.STRING;
+                bytes[at + 1] = Text.headOfShort(own.length);
+                System.arraycopy(own, 0, bytes, at + 2, own.length);
+                at += 2 + own.length;
             }
         }
         out.truncate(at);
         return next;
     }
 
-    /** The reverse. It may leave the last few bytes of the input to {@link #read}. */
+    /** The reverse, for the numbers. It may leave the last few bytes of the input to {@link #read}. */
     public static int readNumbers(@Nullable Object[] values, int from, In in) {
         byte[] bytes = in.array();
         int at = in.position();

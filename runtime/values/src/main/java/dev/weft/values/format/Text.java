@@ -49,6 +49,11 @@ public final class Text {
         out.truncate(at + 2 * length);
     }
 
+    /** The head of a Latin-1 string of under 64 characters, which is one byte. */
+    static byte headOfShort(int length) {
+        return (byte) (length << 1);
+    }
+
     /** Reads the head of a string. Gives its length if it has a byte for each character, and else -1. */
     public static int latin1Length(In in) {
         int head = in.count();

@@ -8,7 +8,6 @@ import dev.weft.inspect.RecentCalls;
 import dev.weft.inspect.ThreadState;
 import dev.weft.member.MemberOptions;
 import dev.weft.model.Address;
-import dev.weft.model.ThreadId;
 import dev.weft.survey.Deadlocks;
 import dev.weft.survey.Intervention;
 import dev.weft.survey.LockList;
@@ -189,16 +188,13 @@ public final class ConsoleServer implements AutoCloseable {
         router.route(
                 "GET", "/v1/threads", this::threads, "name", "minAgeSeconds", "state", "object", "search", "limit");
         router.route(
-                "GET",
-                "/v1/threads/{id}",
-                request -> Response.json(StitchedStack.of(surveyor.begin(), thread(request))));
+                "GET", "/v1/threads/{id}", request -> Response.json(StitchedStack.of(surveyor.begin(), request.id())));
         router.route(
                 "POST",
                 "/v1/threads/{id}/interrupt",
-                request -> logged(Intervention.interrupt(surveyor, thread(request))));
-        router.route(
-                "POST", "/v1/threads/{id}/cancel", request -> logged(Intervention.cancel(surveyor, thread(request))));
-        router.route("POST", "/v1/threads/{id}/kill", request -> logged(Intervention.kill(surveyor, thread(request))));
+                request -> logged(Intervention.interrupt(surveyor, request.id())));
+        router.route("POST", "/v1/threads/{id}/cancel", request -> logged(Intervention.cancel(surveyor, request.id())));
+        router.route("POST", "/v1/threads/{id}/kill", request -> logged(Intervention.kill(surveyor, request.id())));
     }
 
     private Response locks(Request request) throws InterruptedException {
@@ -224,10 +220,6 @@ public final class ConsoleServer implements AutoCloseable {
                 request.text("search"),
                 request.number("limit", 50, ThreadList.MAX_LIMIT));
         return Response.json(ThreadList.of(surveyor.begin(), filter));
-    }
-
-    private static ThreadId thread(Request request) {
-        return ThreadId.parse(request.id());
     }
 
     private static Response logged(Intervention intervention) {

@@ -9,6 +9,7 @@ import dev.weft.member.Member;
 import dev.weft.member.MemberOptions;
 import dev.weft.spi.ContextCarrier;
 import dev.weft.thread.SavedStates;
+import dev.weft.thread.api.Submitting.Status;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -30,6 +31,7 @@ import org.slf4j.LoggerFactory;
  * <p>A start begins a logical thread, which first takes the {@link Claim} of its key, and runs the method only if it
  * won. It then settles the claim with the outcome. All that a gateway knows is in claims, so a retry may reach any
  * gateway. A thread dies with its gateway; whoever next reads its claim settles that as failed, and it is not run again.
+ * A durable call has a claim too, but all else of it is in its submission; see {@link DurableCalls}.
  */
 final class Gateway {
     private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
@@ -46,6 +48,7 @@ final class Gateway {
     private final UnsavedOutcomes unsaved =
             new UnsavedOutcomes(Runtime.getRuntime().maxMemory() / 32, Path.of(System.getProperty("java.io.tmpdir")));
     private final Turns turns = new Turns();
+    private final DurableCalls durable;
 
     final ClusterClient client;
 
@@ -57,6 +60,10 @@ final class Gateway {
                     ? null
                     : new Entry(fields.get(0), fields.get(1), fields.get(2).isEmpty() ? null : fields.get(2));
         }
+
+        boolean isDurable() {
+            return thread.equals(Claim.DURABLE);
+        }
     }
 
     Gateway(MemberOptions options) {
@@ -64,6 +71,7 @@ final class Gateway {
         client = new ClusterClient(
                 options,
                 () -> Thread.ofPlatform().name("claim-sweeper").daemon().start(this::sweepForEver));
+        durable = new DurableCalls(client, options.app().loader());
         try {
             claims = Class.forName(Claim.CLASS, false, options.app().loader()).asSubclass(Claim.class);
         } catch (ClassNotFoundException e) {
@@ -78,32 +86,72 @@ final class Gateway {
         // A retry gets the first call's state whatever has changed since, so nothing else is looked at before the
         // claim.
         Entry entry = find(key, claim);
-        if (entry == null) {
+        Status status = entry != null && entry.isDurable() && entry.request().equals(digest)
+                ? durable.find(key, digest).orElse(null)
+                : null;
+        if (entry == null || (entry.isDurable() && entry.request().equals(digest) && status == null)) {
             try {
-                entry = startClaiming(key, claim, digest, body, context);
+                Invocation asked = Invocation.parse(body, options.app().loader());
+                if (asked.isDurable()) {
+                    return durable.describe(key, submit(key, claim, digest, asked, body, context), wait);
+                }
+                entry = startClaiming(key, claim, digest, asked, body, context);
             } catch (HttpError refusal) {
                 entry = refusal.status == 503
                         ? null
                         : find(key, claim); // a first call beside this one may be the cause
-                if (entry == null) {
+                if (entry == null || entry.isDurable()) {
                     throw refusal;
                 }
             }
         }
+        requireSame(entry, digest);
+        return status != null ? durable.describe(key, status, wait) : describe(key, follow(claim, entry, wait));
+    }
+
+    private static void requireSame(Entry entry, String digest) {
         if (!entry.request().equals(digest)) {
             throw new HttpError(409, "that Idempotency-Key was used for another request; give each call its own");
         }
-        return describe(key, follow(claim, entry, wait));
+    }
+
+    private Status submit(
+            String key, Claim claim, String digest, Invocation asked, byte[] body, Map<String, String> context)
+            throws InterruptedException {
+        durable.requireFree(key, digest);
+        Room.Place place = admit(asked);
+        ContextCarrier.Scope caller = client.require().attach(context);
+        try {
+            Invocation call = asked.withArguments(body);
+            requireSame(
+                    Objects.requireNonNull(Entry.of(claim.claimForSubmission(digest, System.currentTimeMillis()))),
+                    digest);
+            return durable.submit(key, digest, call);
+        } finally {
+            caller.close();
+            place.giveUpIfUnused();
+        }
+    }
+
+    /** A console may have died between the claim and the submission. */
+    private Status submitted(String key, Entry entry) throws InterruptedException {
+        return durable.find(key, entry.request()).orElseThrow(() -> noSuchCall(key));
     }
 
     Response get(String key, Duration wait) throws InterruptedException {
         Claim claim = claim(key);
-        return describe(key, follow(claim, existing(key, claim), wait));
+        Entry entry = existing(key, claim);
+        return entry.isDurable()
+                ? durable.describe(key, submitted(key, entry), wait)
+                : describe(key, follow(claim, entry, wait));
     }
 
     Response cancel(String key, Duration wait) throws InterruptedException {
         Claim claim = claim(key);
         Entry entry = existing(key, claim);
+        if (entry.isDurable()) {
+            return durable.describe(key, durable.cancel(key, submitted(key, entry)), wait);
+        }
         if (entry.outcome() == null) {
             Weft.thread(entry.thread()).cancel();
         }
@@ -119,6 +167,9 @@ final class Gateway {
     Response run(byte[] body, Map<String, String> context) throws InterruptedException {
         Member member = client.require();
         Invocation asked = Invocation.parse(body, options.app().loader()).limitedTo(LONGEST_RUN);
+        if (asked.isDurable()) {
+            throw new HttpError(400, "a durable call needs a key; start it with /v1/calls");
+        }
         Room.Place place = admit(asked);
         try {
             Invocation call = asked.withArguments(body);
@@ -155,9 +206,9 @@ final class Gateway {
         return place;
     }
 
-    private Entry startClaiming(String key, Claim claim, String digest, byte[] body, Map<String, String> context)
+    private Entry startClaiming(
+            String key, Claim claim, String digest, Invocation asked, byte[] body, Map<String, String> context)
             throws InterruptedException {
-        Invocation asked = Invocation.parse(body, options.app().loader());
         Room.Place place = admit(asked);
         CompletableFuture<Entry> claimed = new CompletableFuture<>();
         try {
@@ -219,8 +270,6 @@ final class Gateway {
                 throw new InterruptedException("cancelled before it began");
             }
             result = call.run();
-        } catch (Invocation.TimedOut e) {
-            return Outcomes.timedOut(e.getMessage());
         } catch (Throwable thrown) {
             return Outcomes.threw(thrown);
         }
@@ -284,9 +333,13 @@ final class Gateway {
     private Entry existing(String key, Claim claim) {
         Entry entry = find(key, claim);
         if (entry == null) {
-            throw new HttpError(404, "there is no call " + key + ": it was never accepted, or ended over a day ago");
+            throw noSuchCall(key);
         }
         return entry;
+    }
+
+    private static HttpError noSuchCall(String key) {
+        return new HttpError(404, "there is no call " + key + ": it was never accepted, or ended over a day ago");
     }
 
     private Claim claim(String key) throws InterruptedException {
@@ -333,6 +386,11 @@ final class Gateway {
         for (String key : keys) {
             Claim claim = Weft.get(claims, key);
             Entry entry = Entry.of(claim.read());
+            if (entry != null
+                    && entry.isDurable()
+                    && durable.find(key, entry.request()).isPresent()) {
+                continue;
+            }
             if (entry != null) {
                 follow(claim, entry, Duration.ZERO);
             }

@@ -1,17 +1,14 @@
 package dev.weft.console;
 
-import dev.weft.Action;
 import dev.weft.Weft;
-import java.lang.reflect.InvocationTargetException;
+import dev.weft.spi.ExposedCall;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -25,6 +22,7 @@ import tools.jackson.databind.cfg.JsonNodeFeature;
  * A request for a call, checked and ready to run.
  *
  * @param mustExist whether the method or the request forbids making the object
+ * @param isDurable whether it is to be a submission
  * @param timeout null if the call has no deadline
  * @param weight about how many bytes of the heap its arguments take
  */
@@ -32,10 +30,12 @@ record Invocation(
         ExposedMethod target,
         String key,
         boolean mustExist,
+        boolean isDurable,
         @Nullable Duration timeout,
         long weight,
         @Nullable Object[] arguments) {
-    private static final Set<String> FIELDS = Set.of("class", "key", "method", "args", "mustExist", "timeoutMs");
+    private static final Set<String> FIELDS =
+            Set.of("class", "key", "method", "args", "mustExist", "timeoutMs", "durable");
     private static final String SHAPE =
             "send {\"class\": \"…\", \"key\": \"…\", \"method\": \"…\", \"args\": […]}, with or without \"mustExist\": true";
 
@@ -61,12 +61,14 @@ record Invocation(
             throw new HttpError(
                     400, "timeoutMs is at most " + longest.toMillis() + " here; start a longer call with /v1/calls");
         }
-        return new Invocation(target, key, mustExist, timeout == null ? longest : timeout, weight, arguments);
+        return new Invocation(
+                target, key, mustExist, isDurable, timeout == null ? longest : timeout, weight, arguments);
     }
 
     /** Runs their constructors. */
     Invocation withArguments(byte[] body) {
-        return new Invocation(target, key, mustExist, timeout, weight, arguments(target.parameterTypes(), body));
+        return new Invocation(
+                target, key, mustExist, isDurable, timeout, weight, arguments(target.parameterTypes(), body));
     }
 
     private static <T> T withTree(byte[] body, Function<JsonNode, T> reader) throws InterruptedException {
@@ -103,6 +105,7 @@ record Invocation(
                 target,
                 key,
                 mustExist.asBoolean(false) || target.mustExist(),
+                request.path("durable").asBoolean(false),
                 request.has("timeoutMs")
                         ? Duration.ofMillis(request.get("timeoutMs").longValue())
                         : null,
@@ -146,8 +149,10 @@ record Invocation(
                 && !(timeout.isIntegralNumber() && timeout.canConvertToLong() && timeout.longValue() > 0)) {
             return "the field \"timeoutMs\" is not a whole number above 0";
         }
-        if (request.has("mustExist") && !request.get("mustExist").isBoolean()) {
-            return "the field \"mustExist\" is not true or false";
+        for (String field : List.of("mustExist", "durable")) {
+            if (request.has(field) && !request.get(field).isBoolean()) {
+                return "the field \"" + field + "\" is not true or false";
+            }
         }
         return null;
     }
@@ -165,31 +170,21 @@ record Invocation(
         return mustExist && !Weft.exists(target.type(), key);
     }
 
-    /** The call has ended by its own deadline, and not by a {@link TimeoutException} of the method's. */
-    static final class TimedOut extends Exception {
-        private static final long serialVersionUID = 1;
-
-        TimedOut(TimeoutException cause) {
-            super(cause.getMessage(), cause);
-        }
+    /** Throws what the method does, or {@link ExposedCall.TimedOut}. */
+    @Nullable
+    Object run() throws Exception {
+        return ExposedCall.invoke(Weft.get(target.type(), key), target.method(), arguments, timeout);
     }
 
-    /** Throws what the method does, or {@link TimedOut}. */
-    @Nullable
-    Object run() throws Throwable {
-        Action<@Nullable Object, ReflectiveOperationException> call =
-                () -> target.method().invoke(Weft.get(target.type(), key), arguments);
-        try {
-            return timeout == null
-                    ? call.run()
-                    : Weft.<@Nullable Object, ReflectiveOperationException>within(timeout, call);
-        } catch (TimeoutException e) {
-            throw e.getCause() instanceof InvocationTargetException thrown && thrown.getCause() instanceof Error error
-                    ? error
-                    : new TimedOut(e);
-        } catch (InvocationTargetException e) {
-            throw Objects.requireNonNull(e.getCause());
-        }
+    /** The same call, as a submission's task of that kind. */
+    ExposedCall asTask(String kind) {
+        return new ExposedCall(
+                kind,
+                Weft.get(target.type(), key),
+                target.method().getName(),
+                target.method().getParameterTypes(),
+                arguments,
+                timeout == null ? ExposedCall.NO_TIMEOUT : timeout.toMillis());
     }
 
     /** Reads them from the body's text, since its tree has already turned each number into one kind. */

@@ -1,6 +1,7 @@
 package dev.weft.console;
 
 import dev.weft.ThreadFailedError;
+import dev.weft.spi.ExposedCall;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeoutException;
@@ -31,7 +32,7 @@ final class Outcomes {
                 : outcome;
     }
 
-    private static String resultError(String why) {
+    static String resultError(String why) {
         return AppJson.write(state("succeeded").put("resultError", why));
     }
 
@@ -47,6 +48,9 @@ final class Outcomes {
     }
 
     static String threw(Throwable thrown) {
+        if (thrown instanceof ExposedCall.TimedOut) {
+            return ended("cancelled", TimeoutException.class, thrown.getMessage());
+        }
         if (thrown instanceof ThreadFailedError) {
             return failed(String.valueOf(thrown.getMessage()));
         }
@@ -65,10 +69,6 @@ final class Outcomes {
         } catch (RuntimeException _) {
             return null;
         }
-    }
-
-    static String timedOut(@Nullable String message) {
-        return ended("cancelled", TimeoutException.class, message);
     }
 
     /** The thread died. The method may have run in whole, in part or not at all. */

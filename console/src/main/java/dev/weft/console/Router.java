@@ -88,7 +88,7 @@ final class Router implements HttpListener.Service {
         String method =
                 head.method().equals(HttpMethod.HEAD) ? "GET" : head.method().name();
         URI target = URI.create(head.uri());
-        String path = Objects.requireNonNullElse(target.getPath(), "");
+        String path = Objects.requireNonNullElse(target.getRawPath(), "");
         Supplier<Response> unguarded = open.get(path);
         if (unguarded != null && method.equals("GET")) {
             return unguarded.get();
@@ -116,11 +116,16 @@ final class Router implements HttpListener.Service {
                         head.headers(),
                         target.getRawQuery(),
                         body,
-                        match.groupCount() == 0 ? "" : match.group(1),
+                        match.groupCount() == 0 ? "" : decode(match.group(1)),
                         route.parameters));
             }
         }
         throw new HttpError(404, "there is no such path; docs/http-api.md lists them");
+    }
+
+    /** An ID is decoded after the path has been split, since it may have a slash. */
+    private static String decode(String segment) {
+        return URI.create("/id" + segment).getPath().substring("/id".length());
     }
 
     private Access accessOf(HttpRequest head) {

@@ -3,6 +3,8 @@ package dev.weft.survey;
 import dev.weft.inspect.Births;
 import dev.weft.inspect.Presence;
 import dev.weft.inspect.Query;
+import dev.weft.inspect.Query.Submission.Action;
+import dev.weft.inspect.SubmissionState;
 import dev.weft.inspect.ThreadState;
 import dev.weft.model.ThreadId;
 import dev.weft.spi.Attempts;
@@ -30,14 +32,49 @@ public record Intervention(String thread, boolean done, String outcome, String m
         UNCONFIRMED
     }
 
-    /** Has one member send the interrupt, once. Throws {@link NoSuchThreadException} if the thread is not found. */
-    public static Intervention interrupt(Surveyor surveyor, ThreadId thread) throws InterruptedException {
-        return signal(surveyor, thread, false);
+    /** Has one member send the interrupt, once. Throws {@link NoSuchThreadException} if no thread or submission with that ID lives. */
+    public static Intervention interrupt(Surveyor surveyor, String id) throws InterruptedException {
+        return ThreadId.isId(id) ? signal(surveyor, ThreadId.parse(id), false) : stop(surveyor, id, Action.INTERRUPT);
     }
 
     /** The same for a cancel. */
-    public static Intervention cancel(Surveyor surveyor, ThreadId thread) throws InterruptedException {
-        return signal(surveyor, thread, true);
+    public static Intervention cancel(Surveyor surveyor, String id) throws InterruptedException {
+        return ThreadId.isId(id) ? signal(surveyor, ThreadId.parse(id), true) : stop(surveyor, id, Action.CANCEL);
+    }
+
+    /** Declares the thread dead, and waits until no member has a part of it, or of an attempt of it. Throws as {@link #interrupt} does. */
+    public static Intervention kill(Surveyor surveyor, String id) throws InterruptedException {
+        return ThreadId.isId(id) ? kill(surveyor, ThreadId.parse(id)) : stop(surveyor, id, Action.KILL);
+    }
+
+    /** The submission's primary saves the action, and passes on any but an interrupt. */
+    private static Intervention stop(Surveyor surveyor, String id, Action action) throws InterruptedException {
+        Survey survey = surveyor.begin();
+        var _ = Submissions.living(survey, id);
+        SubmissionState state = Submissions.act(survey, id, action).orElse(null);
+        String been =
+                action == Action.KILL ? "been killed" : action == Action.CANCEL ? "been cancelled" : "been interrupted";
+        if (state == null) {
+            return of(
+                    survey,
+                    "Submission",
+                    id,
+                    Outcome.UNCONFIRMED,
+                    "may or may not have " + been + "; look at its stack");
+        }
+        ThreadId attempt = state.attempt();
+        if (attempt != null && action != Action.CANCEL) {
+            try {
+                Intervention ofAttempt =
+                        action == Action.KILL ? kill(surveyor, attempt) : signal(surveyor, attempt, false);
+                String words = "Submission " + id + " begins no further attempt. " + ofAttempt.message;
+                return new Intervention(id, ofAttempt.done, ofAttempt.outcome, words, ofAttempt.coverage);
+            } catch (NoSuchThreadException _) {
+                // Nothing is left of it.
+            }
+        }
+        Outcome outcome = action == Action.KILL ? Outcome.FENCED : Outcome.RAISED;
+        return of(survey, "Submission", id, outcome, "has " + been + ", and begins no further attempt");
     }
 
     private static Intervention signal(Surveyor surveyor, ThreadId thread, boolean cancels)
@@ -63,8 +100,7 @@ public record Intervention(String thread, boolean done, String outcome, String m
                         : "has been interrupted, but it queues for a monitor and goes on queueing; a cancel or a kill ends that");
     }
 
-    /** Declares the thread dead, and waits until no member has a part of it, or of an attempt of it. Throws as {@link #interrupt} does. */
-    public static Intervention kill(Surveyor surveyor, ThreadId thread) throws InterruptedException {
+    private static Intervention kill(Surveyor surveyor, ThreadId thread) throws InterruptedException {
         StitchedStack.parts(surveyor.begin(), thread, false); // a mistyped ID could belong to a later thread
         surveyor.admin().condemn(thread, "an operator killed it", LIMIT);
         Set<ThreadId> awaited = new HashSet<>(Set.of(thread));
@@ -103,11 +139,15 @@ public record Intervention(String thread, boolean done, String outcome, String m
     }
 
     private static Intervention of(Survey survey, ThreadId thread, Outcome outcome, String words) {
+        return of(survey, "Thread", thread.toString(), outcome, words);
+    }
+
+    private static Intervention of(Survey survey, String noun, String id, Outcome outcome, String words) {
         return new Intervention(
-                thread.toString(),
+                id,
                 outcome == Outcome.RAISED || outcome == Outcome.FENCED,
                 outcome.name().toLowerCase(Locale.ROOT),
-                "Thread " + thread + " " + words + ".",
+                noun + " " + id + " " + words + ".",
                 survey.coverage());
     }
 }

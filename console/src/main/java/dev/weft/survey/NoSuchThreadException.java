@@ -7,11 +7,30 @@ import java.util.stream.Collectors;
 public final class NoSuchThreadException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
+    NoSuchThreadException(String message) {
+        super(message);
+    }
+
     NoSuchThreadException(ThreadId thread, Coverage coverage) {
+        this(
+                "thread " + thread,
+                "there is no live thread " + thread + ": it has ended or failed, or never ran",
+                coverage);
+    }
+
+    NoSuchThreadException(String submission, Coverage coverage) {
+        this(
+                "submission " + submission,
+                "a thread ID looks like 12-3456, and there is no live submission " + submission
+                        + ": it has ended, or was never made",
+                coverage);
+    }
+
+    private NoSuchThreadException(String what, String ifAllAnswered, Coverage coverage) {
         super(
                 coverage.complete()
-                        ? "there is no live thread " + thread + ": it has ended or failed, or never ran"
-                        : "thread " + thread + " was not found, but there was no answer from "
+                        ? ifAllAnswered
+                        : what + " was not found, but there was no answer from "
                                 + coverage.missing().stream()
                                         .map(Coverage.Gap::member)
                                         .collect(Collectors.joining(", "))

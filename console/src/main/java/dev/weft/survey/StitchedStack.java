@@ -2,6 +2,7 @@ package dev.weft.survey;
 
 import dev.weft.inspect.Presence;
 import dev.weft.inspect.Query;
+import dev.weft.inspect.SubmissionState;
 import dev.weft.inspect.ThreadState;
 import dev.weft.model.ThreadId;
 import dev.weft.survey.Survey.From;
@@ -41,6 +42,25 @@ public record StitchedStack(
      * @param missing the member did not answer, so this stands for whatever is there
      */
     public record Step(String member, @Nullable String object, boolean locked, List<String> lines, boolean missing) {}
+
+    /** For the ID of a thread or a submission. Throws {@link NoSuchThreadException} unless that lives. */
+    public static StitchedStack of(Survey survey, String id) throws InterruptedException {
+        if (ThreadId.isId(id)) {
+            return of(survey, ThreadId.parse(id));
+        }
+        for (int tries = 1; ; tries++) {
+            SubmissionState state = Submissions.living(survey, id);
+            if (state.attempt() == null || tries == TRIES) {
+                return new StitchedStack(ThreadSummary.of(survey, state), List.of(), false, null, survey.coverage());
+            }
+            try {
+                StitchedStack stack = of(survey, state.attempt());
+                return new StitchedStack(stack.thread.asAttemptOf(id), stack.path, stack.moving, null, stack.coverage);
+            } catch (NoSuchThreadException _) {
+                // That attempt has just ended, or was lost with its node.
+            }
+        }
+    }
 
     /** Throws {@link NoSuchThreadException} if no part of it is found. */
     public static StitchedStack of(Survey survey, ThreadId thread) throws InterruptedException {

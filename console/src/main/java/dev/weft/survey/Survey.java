@@ -19,7 +19,7 @@ import java.util.function.LongFunction;
 
 /** One look at the members that the controllers listed at its start. A member that fails to answer is not asked again. */
 public final class Survey {
-    private static final Duration QUIET_LIMIT = Duration.ofSeconds(2);
+    static final Duration QUIET_LIMIT = Duration.ofSeconds(2);
     private static final long SILENT_MILLIS = 1000;
 
     private final Surveyor surveyor;
@@ -59,7 +59,7 @@ public final class Survey {
         return askEach(members.keySet(), queryFor, reader, QUIET_LIMIT);
     }
 
-    private <T> List<From<T>> askEach(
+    <T> List<From<T>> askEach(
             Collection<Long> whom, LongFunction<Query> queryFor, Function<In, T> reader, Duration limit)
             throws InterruptedException {
         Surveyor.Replies replies = surveyor.ask(

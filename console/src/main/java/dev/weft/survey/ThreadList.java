@@ -2,11 +2,13 @@ package dev.weft.survey;
 
 import dev.weft.inspect.Births;
 import dev.weft.inspect.Query;
+import dev.weft.inspect.SubmissionState;
 import dev.weft.inspect.ThreadState;
 import dev.weft.model.ThreadId;
 import dev.weft.survey.Survey.From;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +18,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The oldest threads that match a filter.
+ * The oldest threads and submissions that match a filter.
  *
  * @param matching how many do
  */
@@ -94,7 +96,39 @@ public record ThreadList(int matching, List<ThreadSummary> threads, Coverage cov
         List<ThreadId> shown = threads.subList(0, Math.min(filter.limit, threads.size()));
         List<ThreadSummary> alive = List.copyOf(ThreadSummary.of(survey, shown).values());
         int endedMeanwhile = shown.size() - alive.size();
-        return new ThreadList(count - endedMeanwhile, alive, survey.coverage());
+        return withSubmissions(survey, filter, count - endedMeanwhile, alive);
+    }
+
+    /** An attempt takes its submission's ID, and those that have no thread come among the others by their age. */
+    private static ThreadList withSubmissions(Survey survey, Filter filter, int count, List<ThreadSummary> threads)
+            throws InterruptedException {
+        Map<String, String> submissions = Submissions.byAttempt(survey, threads);
+        List<ThreadSummary> all = new ArrayList<>();
+        for (ThreadSummary thread : threads) {
+            String submission = submissions.get(thread.id());
+            all.add(submission == null ? thread : thread.asAttemptOf(submission));
+        }
+        int matching = count;
+        if (filter.object.isEmpty() && (filter.state == null || filter.state == ThreadState.STALLED)) {
+            Set<String> shown = new HashSet<>(submissions.values());
+            Query query = new Query.Unattended(filter.name, filter.search, filter.minAgeMillis, filter.limit);
+            for (From<SubmissionState.Some> answer :
+                    survey.ask(survey.heardNodes(), query, SubmissionState.Some::read)) {
+                matching += answer.row().count();
+                for (SubmissionState state : answer.row().oldest()) {
+                    if (shown.add(state.id())) {
+                        all.add(ThreadSummary.of(survey, state));
+                    } else {
+                        matching--; // its attempt has ended since it was listed
+                    }
+                }
+            }
+        }
+        if (all.size() > threads.size()) {
+            all.sort(Comparator.comparing(ThreadSummary::ageMillis, Comparator.nullsFirst(Comparator.reverseOrder())));
+        }
+        return new ThreadList(
+                matching, List.copyOf(all.subList(0, Math.min(filter.limit, all.size()))), survey.coverage());
     }
 
     /** Threads whose origin is silent or gone. Their names and ages are unknown. */

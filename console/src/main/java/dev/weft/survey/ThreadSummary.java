@@ -3,6 +3,7 @@ package dev.weft.survey;
 import dev.weft.inspect.Births;
 import dev.weft.inspect.Presence;
 import dev.weft.inspect.Query;
+import dev.weft.inspect.SubmissionState;
 import dev.weft.inspect.ThreadState;
 import dev.weft.model.ThreadId;
 import dev.weft.survey.Survey.From;
@@ -16,7 +17,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A thread in one line.
+ * A thread or a submission in one line. While a submission has an attempt, all but the ID is that thread's.
  *
  * @param name null if it has none, or its origin did not answer
  * @param ageMillis null if its origin did not answer
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param holds its monitors, on all members
  * @param transactionRuns how often its present transaction has begun, or 0 if it is in none
  * @param death why it is dead
+ * @param attempt for a submission, the ID of that thread
+ * @param waitsFor for a submission that has no thread, why
  */
 public record ThreadSummary(
         String id,
@@ -40,7 +43,9 @@ public record ThreadSummary(
         @Nullable Long stateMillis,
         List<Hold> holds,
         int transactionRuns,
-        @Nullable String death) {
+        @Nullable String death,
+        @Nullable String attempt,
+        @Nullable String waitsFor) {
 
     /** A monitor, and the node that it is on. */
     public record Hold(String object, String member) {}
@@ -99,7 +104,48 @@ public record ThreadSummary(
                         .mapToInt(part -> part.row().transactionRuns())
                         .max()
                         .orElse(0),
-                unlessEmpty(death));
+                unlessEmpty(death),
+                null,
+                null);
+    }
+
+    /** A submission that has no thread. */
+    static ThreadSummary of(Survey survey, SubmissionState state) {
+        String node = survey.nameOf(state.primary());
+        return new ThreadSummary(
+                state.id(),
+                state.name(),
+                state.ageMillis(),
+                node,
+                ThreadState.STALLED.toString(),
+                node,
+                null,
+                null,
+                null,
+                List.of(),
+                0,
+                null,
+                null,
+                state.why());
+    }
+
+    /** This thread is that submission's attempt. */
+    ThreadSummary asAttemptOf(String submission) {
+        return new ThreadSummary(
+                submission,
+                name,
+                ageMillis,
+                origin,
+                state,
+                member,
+                object,
+                holder,
+                stateMillis,
+                holds,
+                transactionRuns,
+                death,
+                id,
+                null);
     }
 
     boolean isDead() {

@@ -34,7 +34,7 @@ function drawThreads(report, limit) {
   redraw('matching', `${count(threads.length)} of ${count(matching)}`);
   table('threads', ['ID', 'Name', 'State', 'On', 'Object', '#Locks', '#Age'], threads.map(thread => [
     thread.id, threadLink(thread.id), titled(thread.name, make('bdi', '', thread.name ?? '–')), pill(thread.state),
-    thread.member ?? '–', brief('object', thread.object), count(thread.holds.length), time(thread.ageMillis)]), 'No thread matches.');
+    thread.member ?? '–', brief('object', thread.waitsFor ?? thread.object), count(thread.holds.length), time(thread.ageMillis)]), 'No thread matches.');
   return matching > threads.length;
 }
 
@@ -83,7 +83,7 @@ $('search').addEventListener('input', () => listed = undefined);
 $('state').addEventListener('change', () => listed = undefined);
 $('search').addEventListener('keydown', event => {
   const text = $('search').value.trim();
-  if (event.key === 'Enter' && THREAD_ID.test(text)) chooseAndFocus(text);
+  if (event.key === 'Enter' && (THREAD_ID.test(text) || threads.report?.threads.some(thread => thread.id === text))) chooseAndFocus(text);
 });
 document.addEventListener('keydown', event => {
   if (event.key !== '/' || event.target.matches('input, textarea')) return;

@@ -19,7 +19,7 @@ let opener;
 // By thread ID: {busy, cancelled, message}.
 const actions = new Map();
 
-export const stack = new Feed(() => chosen && `threads/${chosen}`, 2000, drawThread);
+export const stack = new Feed(() => chosen && `threads/${encodeURIComponent(chosen)}`, 2000, drawThread);
 
 export function threadLink(id) {
   if (!id) return '–';
@@ -77,6 +77,8 @@ function describePath({thread, path, moving, attempt}) {
   return make('div', '',
     make('p', 'muted', pill(thread.state), thread.ageMillis == null ? ' began' : ` began ${time(thread.ageMillis)} ago`, ` on ${thread.origin}`),
     thread.death && make('p', 'bad', `Declared dead: ${thread.death}`),
+    thread.attempt && make('p', '', 'It is a submission, whose present attempt is ', threadLink(thread.attempt)),
+    thread.waitsFor && make('p', '', 'It is a submission, and has no thread now: ', make('bdi', '', thread.waitsFor)),
     awaits,
     thread.holds.length === 0 ? null : make('p', '', 'Holds', ...thread.holds.flatMap(hold => [' ', brief('object', hold.object)])),
     moving ? make('p', 'muted', 'It is moving, so this is only the start of its path.') : null,
@@ -96,7 +98,7 @@ async function act(action) {
   actions.set(id, Object.assign(state, {busy: true, message: `${action === 'kill' ? 'Killing' : 'Cancelling'} thread ${id}…`}));
   drawThread();
   const rest = new Promise(resolve => setTimeout(resolve, REST_MILLIS));
-  state.message = await api(`threads/${id}/${action}`, {method: 'POST', limitMillis: ACTION_LIMIT_MILLIS}).then(
+  state.message = await api(`threads/${encodeURIComponent(id)}/${action}`, {method: 'POST', limitMillis: ACTION_LIMIT_MILLIS}).then(
     answer => answer.message,
     error => `The ${action} of thread ${id} ${error.status < 500 ? 'was refused' : 'may or may not take effect'}: ${error.message}.`);
   drawThread();

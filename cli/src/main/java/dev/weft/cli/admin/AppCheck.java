@@ -9,18 +9,22 @@ import dev.weft.model.SavedState;
 import dev.weft.objects.ObjectSpace;
 import dev.weft.objects.shared.ScratchCopy;
 import dev.weft.thread.resident.StoredKeys;
+import dev.weft.thread.submission.StoredLog;
 import dev.weft.weave.AppCode;
 import dev.weft.weave.AppLoader;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** Finds out, changing nothing, whether a new application can take over every saved object from the running one. */
+/** Finds out, changing nothing, whether a new application can take over every saved object and submission from the running one. */
 final class AppCheck {
     private final Quarantine quarantine = new Quarantine();
     private long objects;
     private long untried;
     private String firstUntried = "";
+    private long submissions;
+    private List<String> untriedSubmissions = List.of();
 
     private AppCheck() {}
 
@@ -54,18 +58,17 @@ final class AppCheck {
                     .map(code -> new RunningVersion(code, quarantine))
                     .toList();
             before.forEach(old -> old.requireSameEquality((AppLoader) next.loader()));
+            SubmissionCheck plans;
             do {
                 if (quarantine.lacksKeys()) {
                     quarantine.fetchKeys(tool.states());
                 }
                 objects = 0;
                 untried = 0;
-                tool.states().export(object -> {
-                    if (StoredKeys.isObject(object.ref())) {
-                        count(object, after, before);
-                    }
-                });
+                plans = checkOnce(tool, after, before);
             } while (quarantine.lacksKeys());
+            submissions = plans.count();
+            untriedSubmissions = plans.finish();
         } finally {
             after.install(); // in place of whichever version ran last
             after.close();
@@ -73,18 +76,40 @@ final class AppCheck {
         return this;
     }
 
+    private SubmissionCheck checkOnce(Tool tool, ObjectSpace after, List<RunningVersion> before) {
+        SubmissionCheck plans = new SubmissionCheck(quarantine, after, before);
+        tool.states().export(stored -> {
+            StoredLog log = StoredLog.maybeOf(stored);
+            if (log != null) {
+                plans.add(log);
+            } else if (StoredKeys.isObject(stored.ref())) {
+                count(stored, after, before);
+            }
+        });
+        return plans;
+    }
+
     private List<String> report(boolean acceptsUnchecked) {
-        if (untried == 0) {
-            return List.of("The new code can take over all " + Console.count(objects, "object") + ".");
+        List<String> lines = new ArrayList<>(report("object", objects, untried, firstUntried, acceptsUnchecked));
+        if (submissions > 0) {
+            String first = untriedSubmissions.isEmpty() ? "" : untriedSubmissions.getFirst();
+            lines.addAll(report("submission", submissions, untriedSubmissions.size(), first, acceptsUnchecked));
         }
-        String gap =
-                untried + " of " + Console.count(objects, "object") + " could not be checked, such as " + firstUntried;
+        return lines;
+    }
+
+    private static List<String> report(
+            String noun, long all, long untried, String firstUntried, boolean acceptsUnchecked) {
+        if (untried == 0) {
+            return List.of("The new code can take over all " + Console.count(all, noun) + ".");
+        }
+        String gap = untried + " of " + Console.count(all, noun) + " could not be checked, such as " + firstUntried;
         if (!acceptsUnchecked) {
             throw new UserError("nothing was changed, because " + gap
                     + "\nMove that work from the initialiser to an @OnLoad method, and let keys hash and sort by saved fields."
                     + " Or pass --accept-unchecked, and leave it to the nodes to refuse what they cannot load.");
         }
-        return List.of("The new code can take over " + Console.count(objects - untried, "object") + ".", gap);
+        return List.of("The new code can take over " + Console.count(all - untried, noun) + ".", gap);
     }
 
     private void count(SavedState object, ObjectSpace after, List<RunningVersion> before) {

@@ -7,6 +7,7 @@ import dev.weft.model.SavedState;
 import dev.weft.objects.ObjectSpace;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.ScratchCopy;
+import dev.weft.thread.api.LogEntry;
 import dev.weft.values.naming.FormerNames;
 import dev.weft.values.object.EvolvedCodec;
 import dev.weft.values.object.HiddenTables;
@@ -92,11 +93,22 @@ final class RunningVersion {
 
     /** During a roll-out shards move both ways, so the running code must read what the new code saves. */
     void requireReadable(Ref ref, byte[] resaved) {
+        requireReadable(ref.toString(), () -> quarantine.load(keepingFields, ref, resaved));
+    }
+
+    void requireReadable(String submission, LogEntry resaved) {
+        keepingFields.install();
+        requireReadable(
+                "the submission " + submission,
+                () -> keepingFields.application().tasks().resave(resaved));
+    }
+
+    private static void requireReadable(String what, Runnable load) {
         try {
-            EvolvedCodec.keepingFields(() -> quarantine.load(keepingFields, ref, resaved));
+            EvolvedCodec.keepingFields(load);
         } catch (RefusedError | RuntimeException | LinkageError e) {
             throw new UserError(
-                    "nothing was changed, because the running code could not read " + ref + " once the new code"
+                    "nothing was changed, because the running code could not read " + what + " once the new code"
                             + " has saved it: " + AppCheck.why(e)
                             + "\nStop the whole cluster and start it on the new code.",
                     e);

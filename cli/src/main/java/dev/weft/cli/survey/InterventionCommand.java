@@ -1,6 +1,5 @@
 package dev.weft.cli.survey;
 
-import dev.weft.model.ThreadId;
 import dev.weft.survey.Coverage;
 import dev.weft.survey.Intervention;
 import dev.weft.survey.Surveyor;
@@ -16,7 +15,7 @@ public abstract class InterventionCommand extends SurveyCommand<Intervention> {
     public static final class Interrupt extends InterventionCommand {
         @Override
         Intervention survey(Surveyor surveyor) throws InterruptedException {
-            return Intervention.interrupt(surveyor, ThreadId.parse(id));
+            return Intervention.interrupt(surveyor, id);
         }
     }
 
@@ -26,7 +25,7 @@ public abstract class InterventionCommand extends SurveyCommand<Intervention> {
     public static final class Cancel extends InterventionCommand {
         @Override
         Intervention survey(Surveyor surveyor) throws InterruptedException {
-            return Intervention.cancel(surveyor, ThreadId.parse(id));
+            return Intervention.cancel(surveyor, id);
         }
     }
 
@@ -36,7 +35,7 @@ public abstract class InterventionCommand extends SurveyCommand<Intervention> {
     public static final class Kill extends InterventionCommand {
         @Override
         Intervention survey(Surveyor surveyor) throws InterruptedException {
-            return Intervention.kill(surveyor, ThreadId.parse(id));
+            return Intervention.kill(surveyor, id);
         }
     }
 

@@ -1,7 +1,6 @@
 package dev.weft.cli.survey;
 
 import dev.weft.inspect.ThreadState;
-import dev.weft.model.ThreadId;
 import dev.weft.survey.Coverage;
 import dev.weft.survey.StitchedStack;
 import dev.weft.survey.Surveyor;
@@ -18,8 +17,7 @@ public final class StackCommand extends SurveyCommand<StitchedStack> {
 
     @Override
     StitchedStack survey(Surveyor surveyor) throws InterruptedException {
-        ThreadId thread = ThreadId.parse(id);
-        return StitchedStack.of(surveyor.begin(), thread);
+        return StitchedStack.of(surveyor.begin(), id);
     }
 
     @Override
@@ -32,6 +30,12 @@ public final class StackCommand extends SurveyCommand<StitchedStack> {
         ThreadSummary thread = report.thread();
         line("Thread " + label(thread.id(), thread.name()) + " is " + thread.state() + "; it began "
                 + time(thread.ageMillis()) + " ago on " + thread.origin() + ".");
+        if (thread.attempt() != null) {
+            line("It is a submission, whose present attempt is thread " + thread.attempt() + ".");
+        }
+        if (thread.waitsFor() != null) {
+            line("It is a submission, and has no thread now: " + thread.waitsFor());
+        }
         if (thread.death() != null) {
             line("It was declared dead: " + thread.death());
         }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "threads", description = "Lists the cluster's live threads, oldest first.")
+@Command(name = "threads", description = "Lists the cluster's live threads and submissions, oldest first.")
 public final class ThreadsCommand extends SurveyCommand<ThreadList> {
     @Option(names = "--name", paramLabel = "TEXT", description = "Only those whose name contains this.")
     String name = "";
@@ -80,7 +80,7 @@ public final class ThreadsCommand extends SurveyCommand<ThreadList> {
                     thread.state(),
                     orDash(thread.member()),
                     thread.holds().size(),
-                    orDash(thread.object())));
+                    orDash(thread.waitsFor() != null ? thread.waitsFor() : thread.object())));
         }
         Console.printTable(rows);
         line(report.threads().size() + " shown of " + report.matching() + " that matched.");

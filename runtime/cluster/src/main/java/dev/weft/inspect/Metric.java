@@ -30,7 +30,11 @@ public enum Metric {
             "transactions_committed_total", "Transactions of this member's threads that have committed."),
     TRANSACTIONS_UNDONE("transactions_undone_total", "Those that were undone, because they threw or were refused."),
     TRANSACTION_REPEATS(
-            "transaction_repeats_total", "Times that one was undone and ran again, to end a cycle of waits.");
+            "transaction_repeats_total", "Times that one was undone and ran again, to end a cycle of waits."),
+    SUBMISSIONS("submissions", "Submissions in the node's shards that have not ended."),
+    SUBMISSIONS_UNREADABLE("submissions_unreadable", "Those of them that wait for a node that can read them."),
+    SUBMISSIONS_ENDED("submissions_ended_total", "Those that have ended, in any way."),
+    SUBMISSION_FAILURES("submission_failures_total", "Attempts of them that have failed, other than by a drain.");
 
     private final String key;
     private final String help;

@@ -42,6 +42,9 @@ public sealed interface Query extends Writable {
             case 8 -> new Recent(in.count(), CallTime.Rank.parse(in.string()));
             case 9 -> new Hottest(in.string(), in.count());
             case 10 -> new Migration(in.bool());
+            case 20 -> new Attempts(Encodings.list(in, ThreadId::read));
+            case 21 -> new Unattended(in.string(), in.string(), in.varint(), in.count());
+            case 22 -> new Submission(in.string(), Submission.Action.values()[in.u8()]);
             default -> throw new IllegalArgumentException("unknown query " + tag);
         };
     }
@@ -145,6 +148,38 @@ public sealed interface Query extends Writable {
         @Override
         public void write(Out out) {
             out.u8(10).bool(acceptsApp);
+        }
+    }
+
+    /** An {@link AttemptOf} for each of the threads that has begun on the member as a submission's attempt. */
+    record Attempts(List<ThreadId> threads) implements Query {
+        @Override
+        public void write(Out out) {
+            Encodings.list(out.u8(20), threads);
+        }
+    }
+
+    /** One {@link SubmissionState.Some} row, of the submissions in the member's shards that have no thread, and whose name contains both texts. */
+    record Unattended(String name, String search, long minAgeMillis, int limit) implements Query {
+        @Override
+        public void write(Out out) {
+            out.u8(21).string(name).string(search).varint(minAgeMillis).varint(limit);
+        }
+    }
+
+    /** Any member has the action saved, and then gives a {@link SubmissionState}, or no row if the ID names nothing. An interrupt is only saved. */
+    record Submission(String id, Action action) implements Query {
+        /** The order is part of the wire format. */
+        public enum Action {
+            LOOK,
+            INTERRUPT,
+            CANCEL,
+            KILL
+        }
+
+        @Override
+        public void write(Out out) {
+            out.u8(22).string(id).u8(action.ordinal());
         }
     }
 

@@ -18,6 +18,12 @@ public interface Claim {
     /** The shared class. It is woven like the application's, so it must come from the application's loader. */
     String CLASS = Ref.CLAIM_TYPE;
 
+    /** In place of a thread's ID and of an outcome: the call is a submission, which has the key as its ID. */
+    String DURABLE = "durable";
+
+    /** As {@link #claim}, for such a call. The same request settles it anew, since its submission may be made anew. */
+    List<String> claimForSubmission(String request, long nowMillis);
+
     /** Claims the key unless it is claimed. The caller has won if the entry names its thread. */
     List<String> claim(String request, String thread);
 

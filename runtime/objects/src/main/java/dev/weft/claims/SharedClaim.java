@@ -22,6 +22,17 @@ public class SharedClaim implements Claim {
     }
 
     @Override
+    public synchronized List<String> claimForSubmission(String newRequest, long nowMillis) {
+        if (thread.isEmpty() || (thread.equals(DURABLE) && request.equals(newRequest))) {
+            request = newRequest;
+            thread = DURABLE;
+            outcome = DURABLE;
+            settledMillis = nowMillis;
+        }
+        return read();
+    }
+
+    @Override
     public synchronized List<String> settle(String claimant, String newOutcome, long nowMillis) {
         if (!claimant.equals(thread)) {
             return List.of();

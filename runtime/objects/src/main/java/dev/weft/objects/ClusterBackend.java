@@ -184,7 +184,7 @@ final class ClusterBackend implements Backend {
     @SuppressWarnings({"unchecked", "NullAway"}) // the same ID stands for the same work, whose result may be null
     private <V extends @Nullable Object, X extends Exception> V once(String id, Action<V, X> body) throws X {
         IdentityHashMap<byte[], V> results = new IdentityHashMap<>(1);
-        byte[] recorded = threads.atomically(id, () -> {
+        byte[] recorded = threads.atomically(id, space.submitted.keeper(), () -> {
             V result = body.run();
             byte[] copy = space.messages.returned(result, "the result of a transaction with an ID");
             results.put(copy, result);
@@ -202,8 +202,8 @@ final class ClusterBackend implements Backend {
     }
 
     private <V> Callable<V> withContext(@Nullable String name, Callable<V> task) {
-        Objects.requireNonNull(task, "task");
-        return space.contexts == null ? task : space.contexts.inheritedBy(name, task);
+        Callable<V> kept = space.submitted.withKeeper(Objects.requireNonNull(task, "task"));
+        return space.contexts == null ? kept : space.contexts.inheritedBy(name, kept);
     }
 
     static byte[] encode(Messages messages, Outcome outcome) {

@@ -7,6 +7,7 @@ import dev.weft.spi.StepNames;
 import dev.weft.thread.api.Ending;
 import dev.weft.thread.api.LogEntry;
 import dev.weft.thread.api.TaskRunning.Attempt;
+import dev.weft.thread.change.IdKeeper;
 import dev.weft.thread.jvm.OutOfMemory;
 import java.util.Collections;
 import java.util.HashMap;
@@ -31,6 +32,10 @@ final class Steps {
         this.attempt = attempt;
         this.saved = saved;
         this.unread = finished;
+    }
+
+    IdKeeper keeper() {
+        return new IdKeeper(attempt.id(), attempt.acceptedMillis());
     }
 
     static String resultOf(String step) {

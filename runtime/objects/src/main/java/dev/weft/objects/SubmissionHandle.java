@@ -86,7 +86,7 @@ public final class SubmissionHandle<V> implements LogicalThread<V> {
         long since = System.nanoTime();
         try {
             return Objects.requireNonNull(submissions
-                    .join(id, nanos)
+                    .join(id, nanos, true)
                     .orElseThrow(() -> new RefusedError(SubmissionRules.unknown(id)))
                     .ending());
         } finally {

@@ -8,9 +8,11 @@ import dev.weft.spi.Attempts;
 import dev.weft.spi.ExposedCall;
 import dev.weft.spi.StepNames;
 import dev.weft.spi.SubmissionRules;
+import dev.weft.thread.api.Ending;
 import dev.weft.thread.api.LogEntry;
 import dev.weft.thread.api.Submitting;
 import dev.weft.thread.api.TaskRunning;
+import dev.weft.thread.change.IdKeeper;
 import dev.weft.thread.jvm.OutOfMemory;
 import dev.weft.thread.state.Outcome;
 import dev.weft.values.Values;
@@ -33,6 +35,9 @@ final class SubmittedTasks implements TaskRunning {
 
     /** By the Java threads of the attempts that run here. A thread keeps one Java thread on its origin. */
     private final Map<Thread, Steps> running = new ConcurrentHashMap<>();
+
+    /** The same for the threads that those have started, and so on. */
+    private final Map<Thread, IdKeeper> descendants = new ConcurrentHashMap<>();
 
     SubmittedTasks(ObjectSpace space, Values values) {
         this.space = space;
@@ -66,6 +71,32 @@ final class SubmittedTasks implements TaskRunning {
             throw StepNames.outsideSubmission(name);
         }
         return steps.step(name, body);
+    }
+
+    /** The submission that the calling thread works for, if any. */
+    @Nullable
+    IdKeeper keeper() {
+        if (running.isEmpty() && descendants.isEmpty()) {
+            return null;
+        }
+        Steps steps = running.get(Thread.currentThread());
+        return steps != null ? steps.keeper() : descendants.get(Thread.currentThread());
+    }
+
+    /** The task of a new thread, which then works for the same submission as the calling one. */
+    <V> Callable<V> withKeeper(Callable<V> task) {
+        IdKeeper keeper = keeper();
+        if (keeper == null) {
+            return task;
+        }
+        return () -> {
+            descendants.put(Thread.currentThread(), keeper);
+            try {
+                return task.call();
+            } finally {
+                descendants.remove(Thread.currentThread());
+            }
+        };
     }
 
     @Override
@@ -116,13 +147,25 @@ final class SubmittedTasks implements TaskRunning {
     }
 
     /** Throws unless this version of the application can use the entry. */
-    @Nullable
-    Object read(LogEntry entry) {
-        Object value = saved.open(entry.ending(), entry.isTask() ? TASK : Steps.resultOf(entry.name()));
+    private @Nullable Object read(LogEntry entry) {
+        Object value = saved.open(entry.ending(), nameOf(entry));
         if (entry.isTask() && taskIn(value) instanceof ExposedCall call) {
             call.requireMethod();
         }
         return value;
+    }
+
+    @Override
+    public LogEntry resave(LogEntry entry) {
+        Object value = read(entry);
+        Ending.Kind kind = entry.ending().kind();
+        return kind == Ending.Kind.RETURNED || kind == Ending.Kind.THREW
+                ? new LogEntry(entry.name(), new Ending(kind, saved.save(value, nameOf(entry))))
+                : entry;
+    }
+
+    private static String nameOf(LogEntry entry) {
+        return entry.isTask() ? TASK : Steps.resultOf(entry.name());
     }
 
     private static Callable<?> taskIn(@Nullable Object stored) {

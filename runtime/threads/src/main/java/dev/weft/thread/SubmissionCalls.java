@@ -76,22 +76,24 @@ final class SubmissionCalls implements Submitting {
 
     /** As in one process, neither the limit nor the interrupt status stops the join of one that has ended. */
     @Override
-    public Optional<Status> join(String id, long nanos) throws InterruptedException, TimeoutException {
+    public Optional<Status> join(String id, long nanos, boolean withOutcome)
+            throws InterruptedException, TimeoutException {
         if (failsWithItsMember()) {
             var _ = caller();
         }
         try {
-            return HiddenInterrupts.hide() ? joinInterrupted(id) : joinWithin(id, nanos);
+            return HiddenInterrupts.hide() ? joinInterrupted(id, withOutcome) : joinWithin(id, nanos, withOutcome);
         } catch (InterruptedException e) {
             runtime.poll(); // a dead thread is woken by an interrupt
             throw e;
         }
     }
 
-    private Optional<Status> joinInterrupted(String id) throws InterruptedException, TimeoutException {
+    private Optional<Status> joinInterrupted(String id, boolean withOutcome)
+            throws InterruptedException, TimeoutException {
         try {
             if (hasEnded(id)) {
-                return look(id, true, Long.MAX_VALUE);
+                return look(id, true, withOutcome, Long.MAX_VALUE);
             }
         } finally {
             HiddenInterrupts.restore();
@@ -100,20 +102,21 @@ final class SubmissionCalls implements Submitting {
         throw new InterruptedException();
     }
 
-    private Optional<Status> joinWithin(String id, long nanos) throws InterruptedException, TimeoutException {
+    private Optional<Status> joinWithin(String id, long nanos, boolean withOutcome)
+            throws InterruptedException, TimeoutException {
         try {
-            return look(id, true, nanos);
+            return look(id, true, withOutcome, nanos);
         } catch (TimeoutException e) {
             if (!hasEnded(id)) {
                 throw e;
             }
-            return look(id, true, Long.MAX_VALUE);
+            return look(id, true, withOutcome, Long.MAX_VALUE);
         }
     }
 
     private boolean hasEnded(String id) throws InterruptedException {
         try {
-            return look(id, false, PROBE_NANOS)
+            return look(id, false, false, PROBE_NANOS)
                     .map(status -> status.ending() != null)
                     .orElse(true);
         } catch (TimeoutException _) {
@@ -122,14 +125,15 @@ final class SubmissionCalls implements Submitting {
     }
 
     /** Asks each incarnation of this process in turn. */
-    private Optional<Status> look(String id, boolean joins, long nanos) throws InterruptedException, TimeoutException {
+    private Optional<Status> look(String id, boolean joins, boolean withOutcome, long nanos)
+            throws InterruptedException, TimeoutException {
         for (long start = loop.nanoTime(); ; ) {
             long left = nanos == Long.MAX_VALUE ? nanos : nanos - (loop.nanoTime() - start);
             if (left <= 0) {
                 throw new TimeoutException("submission " + id + " has not ended");
             }
             CompletableFuture<Optional<Status>> answer = new CompletableFuture<>();
-            Runnable withdrawal = maybeAsk(id, joins, answer);
+            Runnable withdrawal = maybeAsk(id, joins, withOutcome, answer);
             try {
                 long wait = withdrawal == null ? Math.min(left, REJOIN_LOOK_NANOS) : left;
                 return wait == Long.MAX_VALUE ? answer.get() : answer.get(wait, TimeUnit.NANOSECONDS);
@@ -148,7 +152,8 @@ final class SubmissionCalls implements Submitting {
     }
 
     /** Null while this process is no member. */
-    private @Nullable Runnable maybeAsk(String id, boolean joins, CompletableFuture<Optional<Status>> answer) {
+    private @Nullable Runnable maybeAsk(
+            String id, boolean joins, boolean withOutcome, CompletableFuture<Optional<Status>> answer) {
         try (var _ = loop.lock()) {
             if (current.isClosed()) {
                 throw new ThreadFailedError("this process has left the cluster, and submission " + id + " goes on");
@@ -157,7 +162,7 @@ final class SubmissionCalls implements Submitting {
             Runnable ifExpelled = () -> answer.completeExceptionally(new ThreadFailedError("expelled"));
             return wiring == null
                     ? null
-                    : wiring.threadParts().submissions().look(id, joins, joins, answer::complete, ifExpelled);
+                    : wiring.threadParts().submissions().look(id, joins, withOutcome, answer::complete, ifExpelled);
         }
     }
 

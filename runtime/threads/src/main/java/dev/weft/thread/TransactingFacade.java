@@ -2,6 +2,7 @@ package dev.weft.thread;
 
 import dev.weft.Action;
 import dev.weft.thread.api.Transacting;
+import dev.weft.thread.change.IdKeeper;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.Transaction;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +17,14 @@ interface TransactingFacade extends Transacting, Facade {
 
     @Override
     default <X extends Exception> byte[] atomically(String id, Action<byte[], X> body) throws X {
+        return atomically(id, null, body);
+    }
+
+    @Override
+    default <X extends Exception> byte[] atomically(String id, @Nullable IdKeeper keeper, Action<byte[], X> body)
+            throws X {
         ThreadSegment segment = process().segment();
-        return CallParts.of(segment).transactions().runOnce(segment, id, body);
+        return CallParts.of(segment).transactions().runOnce(segment, id, keeper, body);
     }
 
     @Override

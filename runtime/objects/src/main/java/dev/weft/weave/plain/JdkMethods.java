@@ -137,7 +137,7 @@ public final class JdkMethods {
         }
         if (Names.matches(method, """
                 java/lang/Thread.*|java/util/Timer.*|java/util/concurrent/\\w*(Executor|Future|Completion|ForkJoin|Task|Flow|Publisher).*|\
-                dev/weft/Weft\\.(start|fork|firstOf|submit)|.*\\.(parallel\\w*|sendAsync)""")) {
+                dev/weft/Weft\\.(start|fork|firstOf)|.*\\.(parallel\\w*|sendAsync)""")) {
             return Obstacle.TASK;
         }
         return Names.matches(method, "java/lang/(reflect/|invoke/|foreign/|Class).*|.*(Updater|Unsafe)\\..*")

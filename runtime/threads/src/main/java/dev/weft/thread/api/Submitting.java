@@ -1,6 +1,5 @@
 package dev.weft.thread.api;
 
-import dev.weft.model.ThreadId;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -11,14 +10,9 @@ public interface Submitting {
      * How a submission stands.
      *
      * @param kind names its class of task; see {@link #titleOf}
-     * @param attempt null unless one has begun. It may have failed since
      * @param ending null while it runs. It has its bytes only if they were asked for
      */
-    record Status(
-            String kind,
-            long acceptedMillis,
-            @Nullable ThreadId attempt,
-            @Nullable Ending ending) {}
+    record Status(String kind, @Nullable Ending ending) {}
 
     /** What people are shown of a kind. Anything up to a first zero character only tells kinds apart. */
     static String titleOf(String kind) {
@@ -35,7 +29,7 @@ public interface Submitting {
     }
 
     /** Waits for its end, through any fault that spares the calling thread. A limit of {@code Long.MAX_VALUE} is none. */
-    Optional<Status> join(String id, long nanos) throws InterruptedException, TimeoutException;
+    Optional<Status> join(String id, long nanos, boolean withOutcome) throws InterruptedException, TimeoutException;
 
     void interrupt(String id);
 

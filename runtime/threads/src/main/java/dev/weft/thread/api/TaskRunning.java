@@ -27,6 +27,11 @@ public interface TaskRunning {
     /** As the encoder of {@link Threading#start}, for whoever joins that thread by its own ID. */
     byte[] encode(Outcome outcome);
 
+    /** For a tool that tries the application on what is stored. Reads the entry and saves it again, or throws what keeps it from that. */
+    default LogEntry resave(LogEntry entry) {
+        return entry;
+    }
+
     /** One run of a task from the top. Its methods are for its own thread. */
     interface Attempt {
         String id();

@@ -4,9 +4,9 @@ import dev.weft.model.Ref;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys that transactions store beside the objects, and their states.
@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
  * "weft.transaction-key" 0                       the flag; empty
  * "weft.transaction-key" 0 "d" decision          version:u8(1) ref*                 the objects that the transaction changed
  * "weft.transaction-key" 0 "i" id                version:u8(1) millis:i64 result    when it committed, and what it returned
+ *                                                version:u8(2) millis:i64 submission:string acceptedMillis:i64 result
  * </pre>
  */
 public final class TransactionKeys {
@@ -27,6 +28,7 @@ public final class TransactionKeys {
     private static final byte[] DECISIONS = Ref.of(TYPE, "d").bytes();
     private static final byte[] IDS = Ref.of(TYPE, "i").bytes();
     private static final int VERSION = 1;
+    private static final int KEPT_VERSION = 2;
     private static final long ID_MILLIS = TimeUnit.HOURS.toMillis(24);
 
     private TransactionKeys() {}
@@ -77,20 +79,30 @@ public final class TransactionKeys {
         return key.startsWith(IDS);
     }
 
-    public static byte[] idState(long nowMillis, byte[] result) {
-        return new Out()
-                .u8(VERSION)
-                .i64(nowMillis)
-                .raw(result, 0, result.length)
-                .toBytes();
+    public static byte[] idState(long nowMillis, @Nullable IdKeeper keeper, byte[] result) {
+        Out out = new Out().u8(keeper == null ? VERSION : KEPT_VERSION).i64(nowMillis);
+        if (keeper != null) {
+            keeper.write(out);
+        }
+        return out.raw(result, 0, result.length).toBytes();
     }
 
-    public static boolean hasExpired(In idState, long nowMillis) {
-        return nowMillis - requireVersion(idState, VERSION).i64() > ID_MILLIS;
-    }
+    /**
+     * What an ID's state has before its result.
+     *
+     * @param keeper it counts past its time for as long as this one is known
+     */
+    public record Commit(long millis, @Nullable IdKeeper keeper) {
+        public static Commit read(In idState) {
+            boolean isKept = idState.array()[idState.position()] == KEPT_VERSION;
+            long millis =
+                    requireVersion(idState, isKept ? KEPT_VERSION : VERSION).i64();
+            return new Commit(millis, isKept ? IdKeeper.read(idState) : null);
+        }
 
-    public static byte[] result(byte[] idState) {
-        return Arrays.copyOfRange(idState, 1 + Long.BYTES, idState.length);
+        public boolean isOld(long nowMillis) {
+            return nowMillis - millis > ID_MILLIS;
+        }
     }
 
     static In requireVersion(In in, int known) {

@@ -29,6 +29,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,7 @@ public final class Meters {
     private final ResidentObjects residents;
     private final RecordCounts records;
     private final Supplier<TimerScheduler> timers;
+    private final ToLongFunction<Metric> submissions;
     private final CallTimes methods = new CallTimes();
     private final Histogram callTimes = new Histogram();
     private final Histogram threadTimes = new Histogram();
@@ -65,12 +67,14 @@ public final class Meters {
             ThreadSegments segments,
             ResidentObjects residents,
             RecordCounts records,
-            Supplier<TimerScheduler> timers) {
+            Supplier<TimerScheduler> timers,
+            ToLongFunction<Metric> submissions) {
         this.local = local;
         this.segments = segments;
         this.residents = residents;
         this.records = records;
         this.timers = timers;
+        this.submissions = submissions;
         called = new HeavyHitters(local.loop.nanoTime());
         contended = new HeavyHitters(local.loop.nanoTime());
     }
@@ -235,6 +239,8 @@ public final class Meters {
             case THREADS_PRESENT -> segments.size();
             case OBJECTS_IN_HEAP -> residents.count();
             case UNRELEASED_SAVES -> savesWithHolder;
+            case SUBMISSIONS, SUBMISSIONS_UNREADABLE, SUBMISSIONS_ENDED, SUBMISSION_FAILURES ->
+                submissions.applyAsLong(metric);
             case TIMERS_FIRED -> timers.get().fired();
             case TIMER_FAILURES -> timers.get().failed();
             case TIMER_WAKE_UPS -> timers.get().waiting();

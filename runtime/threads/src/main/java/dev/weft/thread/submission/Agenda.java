@@ -112,8 +112,8 @@ final class Agenda {
         return List.copyOf(searching);
     }
 
-    boolean isAnySearching() {
-        return !searching.isEmpty();
+    int unreadable() {
+        return searching.size();
     }
 
     /** Gives those whose runners are gone, each once. They keep their runners until they are queued. */

@@ -31,7 +31,7 @@ final class Attempt implements TaskRunning.Attempt {
     private static final Pattern OUTAGE = Pattern.compile(
             "cannot be served|copies take writes|could not save a write that it depends on|was held up for 4 s by a failure");
 
-    private static final int MOST_REASON_CHARS = 1_000;
+    private static final int MOST_REASON_CHARS = 500;
 
     /** A signal comes again only while its request or its primary is new. */
     private static final int REMEMBERED_SIGNALS = 64;

@@ -178,6 +178,7 @@ final class Desk {
             }
             head.failures = 0;
             head.setbacks = 0;
+            head.note = "";
             ledger.append(place, head, step.entry());
         }
         return Reply.of(true);

@@ -64,6 +64,9 @@ final class Head {
     /** The last cancel or kill, which a new primary passes on again. */
     SignalId signal = SignalId.NONE;
 
+    /** Why the last turn came to nothing. A new step clears it. It is only for people. */
+    String note = "";
+
     /** How many entries the log has, in how many bytes. */
     int entries;
 
@@ -97,6 +100,7 @@ final class Head {
         head.setbacks = in.count();
         head.stop = Stop.values()[in.u8()];
         head.signal = SignalId.read(in);
+        head.note = in.string();
         head.entries = in.count();
         head.logBytes = in.varint();
         head.pages = in.count();
@@ -125,7 +129,7 @@ final class Head {
             out.varints(turn, runner, thread, begunMillis, attempts, failures, setbacks)
                     .u8(stop.ordinal());
             signal.write(out);
-            out.varints(entries, logBytes, pages).bytes(tail);
+            out.string(note).varints(entries, logBytes, pages).bytes(tail);
         }
         return out.toBytes();
     }
@@ -177,6 +181,6 @@ final class Head {
     }
 
     Status status() {
-        return new Status(kind, acceptedMillis, attempt(), ending);
+        return new Status(kind, ending);
     }
 }

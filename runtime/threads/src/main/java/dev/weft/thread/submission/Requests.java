@@ -77,6 +77,11 @@ final class Requests {
         return asked;
     }
 
+    /** The same, for an asker that cannot withdraw it. It is given up after a while, so that an outage piles none up. */
+    void askBriefly(String id, Request request, Consumer<Reply> then) {
+        local.loop.schedule(PATIENCE_NANOS, ask(id, request, then)::withdraw);
+    }
+
     /** For the segment's own thread, without the lock. Waits for as long as that lives. */
     Reply await(ThreadSegment segment, String id, Request request) {
         return new Wait(segment, id, request, false).run();

@@ -17,13 +17,12 @@ import dev.weft.thread.submission.Request.Over;
 import dev.weft.thread.submission.SubmissionMessages.Raise;
 import dev.weft.thread.submission.SubmissionMessages.Run;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs attempts on this node, and tells their primaries when each is over. An attempt stays here if its shard moves, unless the node
@@ -216,16 +215,17 @@ final class Runner {
 
     // For the tools
 
-    @Nullable
-    Attempt attemptOf(ThreadId thread) {
-        return running.get(thread);
-    }
-
-    Collection<Attempt> unfenced() {
-        return unfenced;
-    }
-
-    int running() {
-        return running.size();
+    /** The submission of each of those threads that is an attempt here. */
+    Map<ThreadId, String> submissionsOf(List<ThreadId> threads) {
+        Map<ThreadId, Attempt> dead = new HashMap<>();
+        unfenced.forEach(attempt -> dead.put(attempt.segment().id, attempt));
+        Map<ThreadId, String> found = new LinkedHashMap<>();
+        for (ThreadId thread : threads) {
+            Attempt attempt = running.getOrDefault(thread, dead.get(thread));
+            if (attempt != null) {
+                found.put(thread, attempt.id());
+            }
+        }
+        return found;
     }
 }

@@ -7,6 +7,7 @@ import dev.weft.thread.api.LogEntry;
 import dev.weft.thread.api.Submitting.Status;
 import dev.weft.thread.api.TaskRunning;
 import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.change.IdKeeper;
 import dev.weft.thread.fencing.Fencing;
 import dev.weft.thread.interrupt.Interrupts;
 import dev.weft.thread.lifecycle.Origin;
@@ -16,6 +17,7 @@ import dev.weft.thread.records.RecordSets;
 import dev.weft.thread.resident.ShardWriter;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
+import dev.weft.thread.transaction.IdKeepers;
 import dev.weft.wire.In;
 import java.util.List;
 import java.util.Objects;
@@ -29,7 +31,9 @@ import org.jspecify.annotations.Nullable;
  * ({@link Desk}, {@link Turns}), and runs attempts ({@link Runner}). Methods that take a segment are for its own thread, without the
  * lock. The others run under it.
  */
-public final class Submissions {
+public final class Submissions implements IdKeepers {
+    public final Inquiries inquiries;
+
     private final LocalMember local;
     private final Requests requests;
     private final Agenda agenda;
@@ -57,6 +61,7 @@ public final class Submissions {
         turns = new Turns(local, sets, fencing, ledger, agenda, runner, this::ended);
         desk = new Desk(local, sets, ledger, agenda, turns);
         searches = new Searches(local, ledger, turns);
+        inquiries = new Inquiries(local, ledger, agenda, turns, runner);
     }
 
     public void register(Inbox inbox) {
@@ -152,6 +157,26 @@ public final class Submissions {
                 ifExpelled.run();
             }
         })::withdraw;
+    }
+
+    @Override
+    public boolean keeps(ThreadSegment segment, IdKeeper keeper) {
+        return isKeeper(requests.awaitInTime(segment, keeper.submission(), new Request.Look(false, false)), keeper);
+    }
+
+    @Override
+    public void ifForgotten(IdKeeper keeper, Runnable action) {
+        requests.askBriefly(keeper.submission(), new Request.Look(false, false), reply -> {
+            if (reply.kind() == Reply.Kind.DONE && !isKeeper(reply, keeper)) {
+                action.run();
+            }
+        });
+    }
+
+    /** Its ID may name a later submission by now. */
+    private static boolean isKeeper(Reply reply, IdKeeper keeper) {
+        Head head = headIn(reply, false);
+        return head != null && head.acceptedMillis == keeper.acceptedMillis();
     }
 
     private static Optional<Status> statusIn(Reply reply, boolean withOutcome) {

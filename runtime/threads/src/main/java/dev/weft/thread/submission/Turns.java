@@ -73,6 +73,10 @@ final class Turns {
     private Loop.@Nullable Timer nextRound;
     private long nextRoundNanos;
 
+    // For the metrics.
+    long ended;
+    long failedAttempts;
+
     Turns(
             LocalMember local,
             RecordSets sets,
@@ -152,6 +156,7 @@ final class Turns {
     void end(Place place, Head head, Ending ending) {
         Unfinished was = agenda.get(place.id());
         ledger.end(place, head, ending);
+        ended++;
         if (was != null) {
             agenda.remove(was);
             listener.ended(place, head, was);
@@ -166,11 +171,13 @@ final class Turns {
         }
         long declinedBy = head.runner;
         count(head, cause);
+        failedAttempts += cause == Cause.FAILURE || cause == Cause.OUTAGE ? 1 : 0;
         if (head.failures >= MOST_FAILURES) {
             LOG.warn("Submission {} has ended with its last failure: {}", text(place.id()), text(reason));
             end(place, head, Ending.of(Ending.Kind.FAILED, reason));
             return;
         }
+        head.note = noteOf(head, cause, reason);
         head.release();
         ledger.write(place, head);
         Unfinished one = track(place, head);
@@ -178,12 +185,21 @@ final class Turns {
             Unfinished.Search last = one.search;
             int count = last == null ? 1 : last.count() + 1;
             // The primary has tried out of turn, so the search begins at the youngest.
-            one.search = new Unfinished.Search(reason, last == null ? Long.MAX_VALUE : declinedBy, count);
+            one.search = new Unfinished.Search(last == null ? Long.MAX_VALUE : declinedBy, count);
             queue(one, SEARCH_BACKOFF.after(count).toNanos());
         } else {
             one.search = null;
             queue(one, cause == Cause.DRAIN ? 0 : BACKOFF.after(head.setbacks).toNanos());
         }
+    }
+
+    /** A node that has not even tried says nothing new. */
+    private static String noteOf(Head head, Cause cause, String reason) {
+        return switch (cause) {
+            case DRAIN -> "";
+            case DECLINED -> head.thread == 0 ? head.note : "it waits for a node that can read it; " + reason;
+            default -> "its last attempt failed: " + reason;
+        };
     }
 
     private void count(Head head, Cause cause) {
@@ -213,10 +229,9 @@ final class Turns {
     void viewChanged() {
         noteLosses();
         unfenced.removeIf(lost -> !isCurrent(lost) || (isFenced(lost) && fenced.add(lost)));
-        if (agenda.isAnySearching() && nodes.hasNewcomer()) {
+        if (agenda.unreadable() > 0 && nodes.hasNewcomer()) {
             for (Unfinished one : agenda.searching()) {
-                one.search =
-                        new Unfinished.Search(Objects.requireNonNull(one.search).why(), Long.MAX_VALUE, 0);
+                one.search = new Unfinished.Search(Long.MAX_VALUE, 0);
                 agenda.queue(one, local.loop.nanoTime());
             }
         }

@@ -18,7 +18,7 @@ final class Unfinished {
      * @param tried the node that has declined last. The next is the youngest that is older
      * @param count how many have declined since the newest node joined
      */
-    record Search(String why, long tried, int count) {}
+    record Search(long tried, int count) {}
 
     final int shard;
     final String id;

@@ -7,6 +7,7 @@ import dev.weft.inspect.LockState;
 import dev.weft.inspect.Presence;
 import dev.weft.inspect.Query;
 import dev.weft.inspect.Queued;
+import dev.weft.inspect.SubmissionState;
 import dev.weft.inspect.ThreadState;
 import dev.weft.inspect.Witness.Answer;
 import dev.weft.loop.Loop;
@@ -27,6 +28,7 @@ import dev.weft.thread.state.Lifetime;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
+import dev.weft.thread.submission.Inquiries;
 import dev.weft.wire.Writable;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,7 +43,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers tools' questions from a member's threads and monitors. It changes nothing, but for {@link Query.Interrupt}
+ * Answers tools' questions from a member's threads and monitors. It changes nothing, but for {@link Query.Interrupt}, {@link Query.Submission}
  * and {@link Query.Migration}.
  *
  * <p>A scan gives the loop back after each few hundred threads. So each row is true of one instant, and two rows need
@@ -54,6 +56,7 @@ public final class ThreadQueries {
     private final Meters meters;
     private final Interrupts interrupts;
     private final Migration migration;
+    private final Inquiries submissions;
 
     public ThreadQueries(
             Loop loop,
@@ -61,13 +64,15 @@ public final class ThreadQueries {
             ThreadSegments segments,
             Meters meters,
             Interrupts interrupts,
-            Migration migration) {
+            Migration migration,
+            Inquiries submissions) {
         this.loop = loop;
         this.app = app;
         this.segments = segments;
         this.meters = meters;
         this.interrupts = interrupts;
         this.migration = migration;
+        this.submissions = submissions;
     }
 
     public void answer(Query query, Answer answer) {
@@ -87,6 +92,11 @@ public final class ThreadQueries {
                 }
                 answerWith(migration.progress(), answer);
             }
+            case Query.Attempts(List<ThreadId> threads) -> answerWithAll(submissions.attemptsAmong(threads), answer);
+            case Query.Unattended unattended -> unattended(unattended, answer);
+            case Query.Submission(String id, Query.Submission.Action action) ->
+                submissions.act(
+                        id, action, state -> answerWithAll(state.stream().toList(), answer));
             case Query.Interrupt(ThreadId thread, boolean cancels) -> {
                 var _ = interrupts
                         .send(thread, cancels ? Interrupt.Kind.CANCEL : Interrupt.Kind.INTERRUPT)
@@ -133,6 +143,21 @@ public final class ThreadQueries {
             answerWith(new Births(count[0], births), answer);
         };
         new SlicedScan<>(loop, visit, report).run(segments.own());
+    }
+
+    private void unattended(Query.Unattended query, Answer answer) {
+        TopN<SubmissionState> oldest = new TopN<>(query.limit(), Comparator.comparingLong(state -> -state.ageMillis()));
+        int[] count = {0};
+        Consumer<SubmissionState> visit = state -> {
+            if (state.ageMillis() >= query.minAgeMillis()
+                    && contains(state.name(), query.name())
+                    && contains(state.name(), query.search())) {
+                count[0]++;
+                oldest.offer(state);
+            }
+        };
+        submissions.unattended(
+                visit, () -> answerWith(new SubmissionState.Some(count[0], List.copyOf(oldest.items())), answer));
     }
 
     private static boolean isWanted(Query.Origins query, long number, String name) {

@@ -8,6 +8,7 @@ import dev.weft.thread.change.Decision;
 import dev.weft.thread.change.Intent;
 import dev.weft.thread.change.StoredValue;
 import dev.weft.thread.change.TransactionKeys;
+import dev.weft.thread.change.TransactionKeys.Commit;
 import dev.weft.thread.lifecycle.Origin;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.records.RecordSet;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Clears away expired IDs, and the decisions that a fault has left behind. It searches each shard that has the
@@ -52,6 +54,7 @@ public final class Sweeper {
     private final Origin origin;
     private final Decisions decisions;
     private final Performer performer;
+    private final Supplier<IdKeepers> keepers;
     private final LongSupplier nowMillis;
 
     private final Map<Integer, Loop.Timer> searches = new HashMap<>();
@@ -67,6 +70,7 @@ public final class Sweeper {
             Origin origin,
             Decisions decisions,
             Performer performer,
+            Supplier<IdKeepers> keepers,
             LongSupplier nowMillis) {
         this.local = local;
         this.residents = residents;
@@ -75,6 +79,7 @@ public final class Sweeper {
         this.origin = origin;
         this.decisions = decisions;
         this.performer = performer;
+        this.keepers = keepers;
         this.nowMillis = nowMillis;
     }
 
@@ -144,7 +149,25 @@ public final class Sweeper {
         if (Intent.isNext(value)) {
             Decision decision = Intent.read(StoredValue.state(value)).decision();
             var _ = origin.startInternal(sweeper -> visit(sweeper, id, decision));
-        } else if (TransactionKeys.hasExpired(value, nowMillis.getAsLong()) && decisions.mayWrite(shard)) {
+            return;
+        }
+        Commit commit = Commit.read(value);
+        if (!commit.isOld(nowMillis.getAsLong())) {
+            return;
+        }
+        if (commit.keeper() == null) {
+            delete(shard, id, commit);
+        } else {
+            keepers.get().ifForgotten(commit.keeper(), () -> delete(shard, id, commit));
+        }
+    }
+
+    /** The ID may have been used again since. */
+    private void delete(int shard, Ref id, Commit expired) {
+        In value = decisions.mayWrite(shard) && isUnused(shard, id)
+                ? local.shards().view(shard, id)
+                : null;
+        if (value != null && !Intent.isNext(value) && Commit.read(value).equals(expired)) {
             var _ = writer.writeNow(shard, id, null, RecordSet.NONE);
         }
     }

@@ -3,7 +3,9 @@ package dev.weft.thread.transaction;
 import dev.weft.Action;
 import dev.weft.model.Ref;
 import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.change.IdKeeper;
 import dev.weft.thread.change.TransactionKeys;
+import dev.weft.thread.change.TransactionKeys.Commit;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.records.RecordSet;
@@ -18,10 +20,12 @@ import dev.weft.wire.Out;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Makes a transaction take effect once. Its ID is one more object, with a monitor and an intent but no body. */
 public final class TransactionIds {
-    /** Takes the ID's monitor. The reply is its state, or empty if it has none that counts. */
+    /** Takes the ID's monitor. The reply is empty if it has no state, or else whether that is past its time, and the state. */
     public static final Op CLAIM = Op.onObject(31);
 
     /** Gives the ID its intent, and goes straight on to commit, so that a client waits for one save and not two. */
@@ -32,6 +36,7 @@ public final class TransactionIds {
     private final Loans loans;
     private final Decisions decisions;
     private final Performer performer;
+    private final Supplier<IdKeepers> keepers;
     private final LongSupplier nowMillis;
 
     public TransactionIds(
@@ -40,39 +45,53 @@ public final class TransactionIds {
             Loans loans,
             Decisions decisions,
             Performer performer,
+            Supplier<IdKeepers> keepers,
             LongSupplier nowMillis) {
         this.local = local;
         this.intents = intents;
         this.loans = loans;
         this.decisions = decisions;
         this.performer = performer;
+        this.keepers = keepers;
         this.nowMillis = nowMillis;
         loans.beforeLentWrite((shard, key) -> TransactionKeys.isId(key) ? decisions.raiseFlag(shard) : RecordSet.NONE);
     }
 
     /** All of one attempt but its end, on the origin. */
-    <X extends Exception> byte[] runUnlessRecorded(ThreadSegment segment, Ref id, Action<byte[], X> body) throws X {
-        byte[] recorded = performer.perform(segment, CLAIM, id, Reply.EMPTY).payload();
-        if (recorded.length > 0) {
-            return TransactionKeys.result(recorded);
+    <X extends Exception> byte[] runUnlessRecorded(
+            ThreadSegment segment, Ref id, @Nullable IdKeeper keeper, Action<byte[], X> body) throws X {
+        In recorded = new In(performer.perform(segment, CLAIM, id, Reply.EMPTY).payload());
+        if (recorded.remaining() > 0 && stillCounts(segment, recorded.bool(), Commit.read(recorded))) {
+            return recorded.raw(recorded.remaining());
         }
         byte[] result = body.run();
         Transaction transaction = Objects.requireNonNull(segment.transaction());
         transaction.requireSound();
-        Out request = new Out().bytes(result).bytes(TransactionKeys.decisionState(transaction.changed()));
+        Out request = new Out().bool(keeper != null);
+        if (keeper != null) {
+            keeper.write(request);
+        }
+        request.bytes(result).bytes(TransactionKeys.decisionState(transaction.changed()));
         var _ = performer.perform(segment, RECORD, id, request.toBytes());
         return result;
     }
 
+    private boolean stillCounts(ThreadSegment segment, boolean isOld, Commit commit) {
+        return !isOld || (commit.keeper() != null && keepers.get().keeps(segment, commit.keeper()));
+    }
+
     public Reply claimed(ResidentObject id) {
         byte[] state = id.state();
-        return state == null || TransactionKeys.hasExpired(new In(state), nowMillis.getAsLong())
-                ? Reply.DONE
-                : Reply.done(state);
+        if (state == null) {
+            return Reply.DONE;
+        }
+        boolean isOld = Commit.read(new In(state)).isOld(nowMillis.getAsLong());
+        return Reply.done(new Out().bool(isOld).raw(state, 0, state.length).toBytes());
     }
 
     public void record(ThreadSegment segment, ResidentObject id, In request) {
-        byte[] state = TransactionKeys.idState(nowMillis.getAsLong(), request.bytes());
+        IdKeeper keeper = request.bool() ? IdKeeper.read(request) : null;
+        byte[] state = TransactionKeys.idState(nowMillis.getAsLong(), keeper, request.bytes());
         List<Ref> changed = TransactionKeys.changedObjects(request.bytes());
         changed.add(id.ref);
         Growth.requireRoom(local, id, state);

@@ -6,6 +6,7 @@ import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.change.IdKeeper;
 import dev.weft.thread.change.TransactionKeys;
 import dev.weft.thread.message.CallChain;
 import dev.weft.thread.message.Inbox;
@@ -62,13 +63,14 @@ public final class Transactions {
         inbox.on(Ended.TAG, (from, in) -> ended(Ended.read(in).thread(), from));
     }
 
-    public <X extends Exception> byte[] runOnce(ThreadSegment segment, String id, Action<byte[], X> body) throws X {
+    public <X extends Exception> byte[] runOnce(
+            ThreadSegment segment, String id, @Nullable IdKeeper keeper, Action<byte[], X> body) throws X {
         Ref key = TransactionKeys.keyOf(id);
         if (Transaction.activeIn(segment) != null) {
             throw new RefusedError(
                     "A transaction inside another cannot have an ID, since it commits only with the outer one. Give the ID to that.");
         }
-        return run(segment, () -> ids.runUnlessRecorded(segment, key, body));
+        return run(segment, () -> ids.runUnlessRecorded(segment, key, keeper, body));
     }
 
     public <V extends @Nullable Object, X extends Exception> V run(ThreadSegment segment, Action<V, X> body) throws X {

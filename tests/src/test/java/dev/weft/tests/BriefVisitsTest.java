@@ -301,6 +301,49 @@ class BriefVisitsTest {
         assertThat(tally().describe()).isEqualTo(recent + " " + (last / 3 + 1) + " {all=" + next[0] + "} 6");
     }
 
+    @Shared
+    static class Shelf {
+        private final List<String> books = new ArrayList<>(List.of("first"));
+        private Map<String, Integer> labels = new HashMap<>(Map.of("kept", 1));
+        private int visits;
+
+        /** Most calls use neither collection. */
+        synchronized String visit(String step) {
+            visits++;
+            switch (step) {
+                case "read" -> {
+                    try {
+                        return books.getFirst();
+                    } catch (NullPointerException _) {
+                        return "no books";
+                    }
+                }
+                case "clear" -> labels = null;
+                default -> {}
+            }
+            return isAttempt() ? "attempt" : "thread";
+        }
+
+        synchronized String describe() {
+            return books + " " + labels + " " + visits;
+        }
+    }
+
+    /** The shelves are cold and on one node, and its code for them is made at the 200th load. */
+    @Test
+    void aCollectionThatAMethodSeldomUsesIsThereWhenItDoes() {
+        List<Shelf> shelves = IntStream.range(0, 150)
+                .mapToObj(i -> Weft.get(Shelf.class, "{" + key + "}" + i))
+                .toList();
+        for (int round = 0; round < 3; round++) {
+            shelves.forEach(shelf -> shelf.visit("pass"));
+        }
+        assertThat(shelves.get(0).visit("read")).isEqualTo("first");
+        assertThat(shelves.get(1).visit("clear")).isEqualTo("thread");
+        assertThat(shelves.stream().limit(3).map(Shelf::describe))
+                .containsExactly("[first] {kept=1} 4", "[first] null 4", "[first] {kept=1} 3");
+    }
+
     @Test
     void framesLeaveFromAttempts() throws Exception {
         int calls = untilAttempted(() -> tally().pass(key, 5) >= 4);

@@ -62,7 +62,8 @@ public final class Ref implements Writable {
         if (Bytes.indexOf(text, '?', 0) >= 0 && !new String(text, StandardCharsets.UTF_8).equals(key)) {
             throw new IllegalArgumentException("a key must be valid Unicode, and this one has an unpaired surrogate");
         }
-        byte[] bytes = Arrays.copyOf(prefix, prefix.length + text.length);
+        byte[] bytes = new byte[prefix.length + text.length];
+        System.arraycopy(prefix, 0, bytes, 0, prefix.length);
         System.arraycopy(text, 0, bytes, prefix.length, text.length);
         return new Ref(bytes);
     }

@@ -94,16 +94,16 @@ final class Bodies implements Lifecycle {
 
     @Override
     public @Nullable Object maybeLoadAhead(Ref ref, byte[] state, Consumer<Object> bind) {
-        return maybeLoadAhead(catalog.typeOf(ref), ref, state, bind);
+        Object body = maybeBlankAhead(catalog.typeOf(ref), ref, bind);
+        return body != null && values.loadIfPlain(body, state) ? body : null;
     }
 
+    /** Null if a load of that class needs a maker, whatever its state. */
     @Nullable
-    Object maybeLoadAhead(SharedType type, Ref ref, byte[] state, Consumer<Object> bind) {
-        if (type.callbacks.hasOnLoad() || space.knownClasses.isInDoubt() || catalog.mayMeetOuterLoad(type)) {
-            return null;
-        }
-        Object body = blank(new Identity(type, ref), bind);
-        return values.loadIfPlain(body, state) ? body : null;
+    Object maybeBlankAhead(SharedType type, Ref ref, Consumer<Object> bind) {
+        return type.callbacks.hasOnLoad() || space.knownClasses.isInDoubt() || catalog.mayMeetOuterLoad(type)
+                ? null
+                : blank(new Identity(type, ref), bind);
     }
 
     @Override

@@ -1,16 +1,20 @@
 package dev.weft.objects;
 
 import dev.weft.jdk.JdkAccess;
+import dev.weft.model.Draft;
 import dev.weft.model.Ref;
 import dev.weft.objects.shared.Admission;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Operation;
 import dev.weft.objects.shared.SharedType;
 import dev.weft.thread.api.BriefCall;
+import dev.weft.thread.api.Encoding;
 import dev.weft.thread.base.Retention;
 import dev.weft.thread.state.Attempt;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FramePath;
+import dev.weft.values.Values;
+import dev.weft.values.direct.PartialState;
 import dev.weft.values.reflect.RawMemory;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.lang.invoke.MethodHandles;
@@ -18,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the methods of plain classes as {@linkplain Attempt attempts}, where {@link Invoker} runs them in frames. */
 final class BriefCalls {
+    /** After so many attempts, a load leaves out the collections that none of them has used. */
+    private static final int WHOLE_RUNS = 16;
+
     /** One method of one class. */
     private static final class Entry extends BriefCall {
         private final BriefCalls calls;
@@ -29,6 +36,11 @@ final class BriefCalls {
 
         /** No call of it can do without a thread. An attempt may find that out, and any thread may be late to see it. */
         private boolean needsThread;
+
+        /** The fields that its attempts have used, and how many have shown that. Threads race on both, which at worst loses an attempt. */
+        private long usedFields;
+
+        private int wholeRuns;
 
         Entry(BriefCalls calls, SharedType type, Operation operation, @Nullable Entry next) {
             super(operation.method);
@@ -50,12 +62,35 @@ final class BriefCalls {
                     calls.run(this, attempt);
                 } finally {
                     attempt.finish();
+                    learnFrom(attempt);
                 }
             }
+        }
+
+        /** A field that was left out was null, so nothing counts that the method has done since it used one. */
+        private void learnFrom(Attempt attempt) {
+            long used = attempt.usedFields();
+            if (attempt.partial() instanceof PartialState partial && (partial.leftOut() & used) != 0) {
+                var _ = attempt.giveUp();
+            }
+            if ((usedFields & used) != used) {
+                usedFields |= used;
+            }
+            if (wholeRuns < WHOLE_RUNS) {
+                wholeRuns++;
+            }
+        }
+
+        @Override
+        public @Nullable Draft maybeDraft(Attempt attempt, Encoding encoding) {
+            return attempt.partial() instanceof PartialState partial
+                    ? partial.maybeDraft()
+                    : super.maybeDraft(attempt, encoding);
         }
     }
 
     private final Catalog catalog;
+    private final Values values;
     private final Bodies bodies;
     private final Messages messages;
     private final Departures departures;
@@ -63,8 +98,9 @@ final class BriefCalls {
     /** By their operations' IDs. Guarded by the loop lock. */
     private final Long2ObjectOpenHashMap<Entry> entries = new Long2ObjectOpenHashMap<>();
 
-    BriefCalls(Catalog catalog, Bodies bodies, Messages messages, Departures departures) {
+    BriefCalls(Catalog catalog, Values values, Bodies bodies, Messages messages, Departures departures) {
         this.catalog = catalog;
+        this.values = values;
         this.bodies = bodies;
         this.messages = messages;
         this.departures = departures;
@@ -136,6 +172,17 @@ final class BriefCalls {
             entry.needsThread = true;
             return false;
         }
-        return bodies.maybeLoadAhead(entry.type, attempt.ref, attempt.state, attempt.frame::bind) != null;
+        Object body = bodies.maybeBlankAhead(entry.type, attempt.ref, attempt.frame::bind);
+        if (body == null) {
+            return false;
+        }
+        PartialState partial = attempt.keepsBody || entry.wholeRuns < WHOLE_RUNS
+                ? null
+                : values.maybeLoadOnly(body, attempt.state, entry.usedFields);
+        if (partial == null) {
+            return values.loadIfPlain(body, attempt.state);
+        }
+        attempt.setPartial(partial);
+        return true;
     }
 }

@@ -6,6 +6,7 @@ import dev.weft.model.Replaced;
 import dev.weft.model.StateDiff;
 import dev.weft.values.constant.NamedConstants;
 import dev.weft.values.direct.DirectCodec;
+import dev.weft.values.direct.PartialState;
 import dev.weft.values.graph.GraphCodec;
 import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.graph.ObjectTables;
@@ -21,8 +22,10 @@ import dev.weft.values.undo.BodyFields;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Scratch;
+import java.lang.reflect.Field;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Puts the parts of this package together for one application, and picks the cheapest that can do each job. */
@@ -30,6 +33,7 @@ public final class ValueCodec implements Values {
     private final ObjectTables tables;
     private final CodecRegistry codecs;
     private final DirectCodec direct;
+    private final ToIntFunction<Field> bits;
     private final GraphCodec graphs;
     private final StateSaver saver;
     private final BodyFields bodyFields;
@@ -40,6 +44,7 @@ public final class ValueCodec implements Values {
         codecs = new CodecRegistry(classes, references);
         NamedConstants constants = new NamedConstants(classes, codecs);
         tables = references;
+        bits = references::bit;
         direct = new DirectCodec(codecs, constants);
         graphs = new GraphCodec(codecs, constants);
         saver = new StateSaver(direct, graphs, new Scratch(), tables);
@@ -119,6 +124,16 @@ public final class ValueCodec implements Values {
             tables.putTable(body, state, table);
         }
         return table != null;
+    }
+
+    @Override
+    public @Nullable PartialState maybeLoadOnly(Object body, byte[] state, long fields) {
+        return direct.readPart(state, body, fields, bits);
+    }
+
+    @Override
+    public boolean writeIfPlain(Out out, @Nullable Object[] values) {
+        return direct.write(out, values);
     }
 
     @Override

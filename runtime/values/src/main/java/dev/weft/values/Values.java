@@ -3,6 +3,7 @@ package dev.weft.values;
 import dev.weft.model.Draft;
 import dev.weft.model.Replaced;
 import dev.weft.model.StateDiff;
+import dev.weft.values.direct.PartialState;
 import dev.weft.values.graph.ObjectTables;
 import dev.weft.values.graph.Sequels;
 import dev.weft.values.lending.BorrowedValues;
@@ -68,6 +69,16 @@ public interface Values {
 
     /** As {@link #load}, if that runs none of the application's code. Otherwise it returns false, and a load must follow. */
     boolean loadIfPlain(Object body, byte[] state);
+
+    /** As {@link #write}, but false, with nothing written, unless the values are plain data whose writing runs none of the application's code. */
+    boolean writeIfPlain(Out out, @Nullable Object[] values);
+
+    /**
+     * As {@link #loadIfPlain}, for a body that will be thrown away, and of whose collections only those in the fields are needed. Null if the
+     * state is not flat, in which case some fields may have been set.
+     */
+    @Nullable
+    PartialState maybeLoadOnly(Object body, byte[] state, long fields);
 
     /** Compares the body with that state, field by field. The action runs before the result writes a state. */
     StateDiff compare(Object body, byte[] state, Runnable beforeSave);

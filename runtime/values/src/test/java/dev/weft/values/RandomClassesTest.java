@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.RefusedError;
 import dev.weft.model.Draft;
+import dev.weft.values.direct.PartialState;
 import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.reflect.RawMemory;
 import dev.weft.wire.In;
@@ -51,6 +52,7 @@ class RandomClassesTest {
             List.of(Set.class, SequencedMap.class, Deque.class));
 
     private final Codecs codecs = new Codecs();
+    private int leftOut;
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4})
@@ -67,11 +69,13 @@ class RandomClassesTest {
             for (int change = 0; change < CHANGES; change++) {
                 Runnable mend = change(body, fields, random);
                 state = checkAsState(body, state);
+                checkInPart(type, state, random);
                 checkAsArgument(body, random);
                 checkDamaged(type, state, random);
                 mend.run();
             }
         }
+        assertThat(leftOut).as("collections that flat code has passed over").isPositive();
     }
 
     private byte[] checkAsState(Object body, byte[] last) {
@@ -89,6 +93,28 @@ class RandomClassesTest {
         assertThat(walkedState(copy)).isEqualTo(state);
         assertSame(read, codecs.graphs.writeState(new Out(), copy).objects());
         return state;
+    }
+
+    /** A body that lacks some of its collections is changed, and is then written as a whole one would be. */
+    private void checkInPart(Class<?> type, byte[] state, Random random) throws ReflectiveOperationException {
+        List<Field> fields = List.of(type.getFields());
+        Object part = RawMemory.blank(type);
+        long wanted = random.nextLong();
+        PartialState partial = codecs.direct.readPart(state, part, wanted, fields::indexOf);
+        if (partial == null) {
+            return;
+        }
+        Object whole = RawMemory.blank(type);
+        var _ = codecs.graphs.readState(new In(state), whole);
+        assertThat(partial.leftOut() & wanted).isZero();
+        leftOut += Long.bitCount(partial.leftOut());
+        int count = random.nextInt();
+        type.getField("count").setInt(part, count);
+        type.getField("count").setInt(whole, count);
+        Draft draft = partial.maybeDraft();
+        if (draft != null) {
+            assertThat(draft.state()).isEqualTo(walkedState(whole));
+        }
     }
 
     private void checkAsArgument(Object value, Random random) {
@@ -212,7 +238,7 @@ class RandomClassesTest {
             case "Map" -> map(random);
             case "Collection" ->
                 random.nextInt(20) == 0
-                        ? new HashSet<>(scalars(random).values())
+                        ? new HashSet<>(scalars(random).keySet())
                         : new ArrayList<>(scalars(random).values());
             case "AbstractMap" -> scalars(random);
             case "Set" -> new HashSet<>(scalars(random).keySet());

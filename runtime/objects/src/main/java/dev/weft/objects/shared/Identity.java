@@ -198,6 +198,11 @@ public final class Identity {
         body = instance;
     }
 
+    /** Whether it is no body, and no callback has it for its own object. */
+    public boolean isMereHandle() {
+        return body == null && scratch == null && callback == null && !isBoundToOwnMethod;
+    }
+
     public boolean isBoundToOwnMethod() {
         return isBoundToOwnMethod;
     }

@@ -36,9 +36,21 @@ public final class Cursor implements Delta.Follower {
     /** 0 if the key has no value. */
     private int address;
 
+    /** Null unless the last seek was for a ref. */
+    private @Nullable Ref sought;
+
+    private long changesWhenSought;
+
     /** False if the key has no value. It can then be given one by {@link #create}. */
+    @SuppressWarnings("ReferenceEquality")
     public boolean seek(Table in, Ref ref) {
-        return seek(in, Table.hash(ref.hash()), ref.bytes(), 0, ref.bytes().length);
+        // A write mostly follows the read of its key at once.
+        if (ref != sought || in != table || in.changes != changesWhenSought) {
+            var _ = seek(in, Table.hash(ref.hash()), ref.bytes(), 0, ref.bytes().length);
+            sought = ref;
+            changesWhenSought = in.changes;
+        }
+        return address != 0;
     }
 
     boolean seek(Table in, int itsHash, byte[] key, int at, int length) {
@@ -73,6 +85,7 @@ public final class Cursor implements Delta.Follower {
     /** Goes to an entry that a walk through the table has met. It is good only for reading. */
     Cursor at(Table in, int itsAddress) {
         table = in;
+        sought = null;
         address = itsAddress;
         if (!CellHeap.isLarge(itsAddress)) {
             view(in.cells, itsAddress);
@@ -82,6 +95,7 @@ public final class Cursor implements Delta.Follower {
 
     private boolean first(Table in, int itsHash) {
         table = in;
+        sought = null;
         hash = itsHash;
         bucket = in.bucket(itsHash);
         return take(bucket.first(itsHash));
@@ -169,6 +183,7 @@ public final class Cursor implements Delta.Follower {
 
     /** Applies the {@link Edits} in that range of a record. */
     void edit(long version, byte[] record, int from, int to) {
+        table.changes++;
         if (CellHeap.isLarge(address)) {
             byte[] whole = copyOfValue();
             Edits.apply(record, from, to, whole);
@@ -211,6 +226,7 @@ public final class Cursor implements Delta.Follower {
 
     /** With {@code keep}, a large value is not copied, so it must never change. */
     void put(long version, byte[] next, int at, int length, boolean keep) {
+        table.changes++;
         if (!getsACell(length)) {
             put(version, rope(next, at, length, keep));
         } else if (CellHeap.isLarge(address)) {
@@ -229,6 +245,7 @@ public final class Cursor implements Delta.Follower {
     }
 
     private void put(long version, Rope next) {
+        table.changes++;
         if (getsACell(next.length())) {
             put(version, next.head(next.length()), 0, next.length(), false);
             return;
@@ -242,6 +259,7 @@ public final class Cursor implements Delta.Follower {
     }
 
     void remove() {
+        table.changes++;
         table.count(-1, -keyLength() - valueLength());
         bucket.remove(slot);
         table.cells.free(address, cell.fullSize());
@@ -249,6 +267,7 @@ public final class Cursor implements Delta.Follower {
 
     /** As {@link #put}, for the key that a seek has just not found. */
     void create(long version, Slice key, byte[] first, int at, int length, boolean keep) {
+        table.changes++;
         boolean isSmall = length <= Cell.MAX_ENTRY - key.length() && !table.cells.areCrowded();
         int made = isSmall
                 ? addCell(version, key.array(), key.offset(), key.length(), first, at, length)

@@ -34,6 +34,9 @@ public final class Table {
     private Bucket[] directory = {new Bucket(0)};
     private int depth;
     private int buckets = 1;
+    /** Rises with every change, any of which may move another entry. */
+    long changes;
+
     private long size;
     private long bytes;
 
@@ -143,6 +146,7 @@ public final class Table {
 
     /** Splits the hash's bucket until it is that deep. */
     void splitTo(int hash, int wanted) {
+        changes++;
         for (Bucket bucket = bucket(hash); bucket.depth < Math.min(wanted, MAX_DEPTH); bucket = bucket(hash)) {
             if (bucket.depth == depth) {
                 Bucket[] doubled = new Bucket[directory.length * 2];
@@ -162,6 +166,7 @@ public final class Table {
 
     /** Empties the table. The collector would not give its pages back. */
     public void clear() {
+        changes++;
         cells.clear();
         guests.clear();
         directory = new Bucket[] {new Bucket(0)};

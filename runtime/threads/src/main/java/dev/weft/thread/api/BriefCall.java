@@ -1,7 +1,9 @@
 package dev.weft.thread.api;
 
 import dev.weft.inspect.MethodName;
+import dev.weft.model.Draft;
 import dev.weft.thread.state.Attempt;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One operation of one plain class, whose calls may be {@linkplain Attempt attempted} without a thread. It also learns whether that pays.
@@ -33,6 +35,11 @@ public abstract class BriefCall {
 
     /** Runs the request on the attempt's body, which it loads if there is none. The attempt is lost if this throws, or gives it no ending. */
     public abstract void run(Attempt attempt) throws Throwable;
+
+    /** The state of the attempt's body at a release; see {@link Encoding#maybeDraft}. */
+    public @Nullable Draft maybeDraft(Attempt attempt, Encoding encoding) {
+        return encoding.maybeDraft(attempt.frame.body(), attempt.state);
+    }
 
     /** Comes once for each call. */
     public final boolean isWorthAnAttempt() {

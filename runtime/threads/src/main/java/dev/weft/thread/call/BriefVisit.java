@@ -33,9 +33,6 @@ public final class BriefVisit extends Attempt {
     /** The thread's records. Once the visit has been kept, they include what it has seen and written here. */
     RecordSet deps;
 
-    /** The object's records when the state was read. */
-    final RecordSet seen;
-
     boolean hasWritten;
 
     BriefVisit(
@@ -47,15 +44,14 @@ public final class BriefVisit extends Attempt {
             RecordSet deps,
             byte[] state,
             @Nullable Object body,
-            long readAt,
-            RecordSet seen) {
-        super(ref, request, state, body);
+            boolean keepsBody,
+            long readAt) {
+        super(ref, request, state, body, keepsBody);
         this.visits = visits;
         this.call = call;
         this.shard = shard;
         this.deps = deps;
         this.readAt = readAt;
-        this.seen = seen;
     }
 
     /**
@@ -110,7 +106,7 @@ public final class BriefVisit extends Attempt {
 
     @Override
     protected @Nullable Draft maybeDraft() {
-        return visits.encoding().maybeDraft(frame.body(), state);
+        return call.maybeDraft(this, visits.encoding());
     }
 
     @Override

@@ -88,7 +88,7 @@ public final class BriefVisits {
             return null;
         }
         Object body = resident == null ? null : resident.takeBody();
-        RecordSet seen = residents.depsOf(ref, shard, resident);
+        boolean keepsBody = resident != null || residents.isWorthKeeping(ref, state.length);
         return new BriefVisit(
                 this,
                 call,
@@ -98,8 +98,8 @@ public final class BriefVisits {
                 deps,
                 state,
                 body,
-                local.shards().written(shard),
-                seen);
+                keepsBody,
+                local.shards().written(shard));
     }
 
     /** Whether the object is this node's to serve, and no fault keeps threads out of it. */
@@ -149,12 +149,15 @@ public final class BriefVisits {
             visit.hasWritten = true;
         }
         visit.deps = both;
-        // A call that has never had the monitor has only read, so the next one need not follow its thread.
-        if (visit.hasHeldMonitor() || visit.hasWritten) {
+        // A record is its key's set. A call that has neither written nor had the monitor leaves nothing to follow.
+        if (visit.hasWritten ? resident != null : visit.hasHeldMonitor()) {
             residents.setDeps(ref, shard, resident, both);
         }
-        if (resident != null || residents.isWorthKeeping(ref, state.length)) {
+        if (visit.keepsBody) {
             leaveBody(visit, resident != null ? resident : residents.open(ref, shard), state);
+        } else if (resident != null) {
+            var _ = resident.takeBody(); // it has come into the heap meanwhile
+            resident.setState(state);
         }
         return true;
     }
@@ -184,17 +187,19 @@ public final class BriefVisits {
         residents.leave(resident);
     }
 
-    /** On the visit's own thread, without the lock. */
+    /** On the visit's own thread, without the lock. The state that it has read is saved once its log is, as far as that went then. */
     void awaitSaves(BriefVisit visit) {
-        CompletableFuture<Boolean> over = new CompletableFuture<>();
+        CompletableFuture<Boolean> own = new CompletableFuture<>();
+        CompletableFuture<Boolean> ofState = new CompletableFuture<>();
         try (var _ = local.loop.lock()) {
-            RecordSet all = visit.deps.union(visit.seen);
-            if (sets.isSaved(all) || local.expelled() != null) {
+            if (local.expelled() != null) {
                 return;
             }
-            sets.save(all, () -> over.complete(true));
+            sets.save(visit.deps, () -> own.complete(true));
+            sets.whenSavedAtHome(visit.shard, visit.readAt, ofState::complete);
         }
-        var _ = over.completeOnTimeout(false, RecordSets.PATIENCE_NANOS, TimeUnit.NANOSECONDS)
+        var _ = own.thenCombine(ofState, Boolean::logicalAnd)
+                .completeOnTimeout(false, RecordSets.PATIENCE_NANOS, TimeUnit.NANOSECONDS)
                 .join();
     }
 

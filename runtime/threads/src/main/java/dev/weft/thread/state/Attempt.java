@@ -44,6 +44,15 @@ public abstract class Attempt {
     /** It belongs to no runtime, and has the call's marks and path. */
     public final Frame frame;
 
+    /** Whether the body will stay in the heap, and so must be whole. */
+    public final boolean keepsBody;
+
+    /** What the application knows of a body that it has loaded only in part. */
+    private @Nullable Object partial;
+
+    /** Those that its releases have taken off the frame's marks. */
+    private long releasedFields;
+
     private @Nullable Thread thread;
     private boolean mayLeave;
     private boolean isAside;
@@ -64,12 +73,14 @@ public abstract class Attempt {
     private byte @Nullable [] rest;
 
     /** @param body one that has that state and that nothing else refers to, or null if it must be loaded */
-    protected Attempt(Ref ref, byte[] request, byte[] state, @Nullable Object body) {
+    protected Attempt(Ref ref, byte[] request, byte[] state, @Nullable Object body, boolean keepsBody) {
+        this.keepsBody = keepsBody;
         this.ref = ref;
         this.request = request;
         this.state = state;
         frame = new Frame(ref);
         frame.body = body;
+        frame.isOfAttempt = true;
     }
 
     /** The one that the calling thread is making, if any. */
@@ -194,6 +205,7 @@ public abstract class Attempt {
                 throw giveUp();
             }
             released(saved);
+            releasedFields |= frame.fresh();
             frame.markSaved();
         }
     }
@@ -217,6 +229,21 @@ public abstract class Attempt {
     /** Null if no release may have changed the state. */
     public final @Nullable Draft draft() {
         return draft;
+    }
+
+    // Its body
+
+    public final void setPartial(Object known) {
+        partial = known;
+    }
+
+    public final @Nullable Object partial() {
+        return partial;
+    }
+
+    /** Those that the call has assigned, and those of changeable types that it has read. */
+    public final long usedFields() {
+        return releasedFields | frame.fresh() | frame.readOnly | frame.read;
     }
 
     // How its method has ended

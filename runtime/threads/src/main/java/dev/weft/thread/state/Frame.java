@@ -41,6 +41,9 @@ public final class Frame extends FrameStack {
     /** Whether it is exposed, or waits for the saves that must come first. */
     private boolean exposing;
 
+    /** It is an {@link Attempt}'s, and so has nothing below it. */
+    boolean isOfAttempt;
+
     /** The call's result could not be sent. Own thread only. */
     private boolean resultRefused;
 

@@ -7,6 +7,8 @@ import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import java.lang.reflect.Field;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,7 +67,8 @@ public final class DirectCodec {
         return true;
     }
 
-    private @Nullable ConstantFinder maybeCompared() {
+    @Nullable
+    ConstantFinder maybeCompared() {
         return constants.mayHaveCompared() ? constants : null;
     }
 
@@ -106,7 +109,7 @@ public final class DirectCodec {
                 }
                 in.rewind(at);
                 Object value = shape.blank();
-                if (readBy(flat, value, in) == null) {
+                if (readBy(flat, value, in, null) == null) {
                     return null;
                 }
                 values[i] = value;
@@ -140,7 +143,7 @@ public final class DirectCodec {
     /** Null if the state needs the general walk, in which case some of the body's fields may have been set. */
     public @Nullable ObjectTable readState(byte[] state, Object blank) {
         Shape shape = shapes.maybeOfBody(blank.getClass());
-        if (shape == null || state.length < STATE_HEAD_BYTES || state[0] != Tag.VERSION || state[1] != 1) {
+        if (shape == null || !hasHead(state)) {
             return null;
         }
         FlatCodec flat = shape instanceof FieldsShape fields ? fields.flat() : null;
@@ -150,28 +153,47 @@ public final class DirectCodec {
                 : new DirectReader(this, afterHead(state), blank).readState(shape);
     }
 
+    /** Null unless the state is flat; see {@link PartialState}. Some of the body's fields may have been set all the same. */
+    public @Nullable PartialState readPart(byte[] state, Object blank, long fields, ToIntFunction<Field> bits) {
+        FlatCodec flat = shapes.maybeOfBody(blank.getClass()) instanceof FieldsShape shape
+                        && shape.isAlwaysItsFields()
+                        && hasHead(state)
+                ? shape.flat()
+                : null;
+        if (flat == null) {
+            return null;
+        }
+        PartialState partial = new PartialState(this, flat, blank, state, fields, bits);
+        In in = afterHead(state);
+        return readBy(flat, blank, in, partial) != null && in.remaining() == 0 ? partial : null;
+    }
+
+    private static boolean hasHead(byte[] state) {
+        return state.length >= STATE_HEAD_BYTES && state[0] == Tag.VERSION && state[1] == 1;
+    }
+
     private static In afterHead(byte[] state) {
         return new In(state, STATE_HEAD_BYTES, state.length - STATE_HEAD_BYTES);
     }
 
     private static @Nullable ObjectTable readFlatState(FlatCodec flat, In in, Object blank) {
-        Object[] objects = readBy(flat, blank, in);
+        Object[] objects = readBy(flat, blank, in, null);
         return objects != null && in.remaining() == 0 ? new FirstObjects(objects, objects.length) : null;
     }
 
     private static Object @Nullable [] writeBy(
             FlatCodec flat, Object value, Out out, @Nullable ConstantFinder compared) {
-        Object[] objects = flat.write(value, out, compared);
+        Object[] objects = flat.write(value, out, compared, null);
         if (objects == null) {
             flat.failed();
         }
         return objects;
     }
 
-    private static Object @Nullable [] readBy(FlatCodec flat, Object blank, In in) {
+    private static Object @Nullable [] readBy(FlatCodec flat, Object blank, In in, @Nullable PartialState partial) {
         Object[] objects;
         try {
-            objects = flat.read(blank, in);
+            objects = flat.read(blank, in, partial);
         } catch (RuntimeException _) {
             objects = null;
         }

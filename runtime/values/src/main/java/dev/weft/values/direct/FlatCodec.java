@@ -52,18 +52,24 @@ abstract class FlatCodec {
     }
 
     @SuppressWarnings("NullAway")
-    final Object readCollection(int field, In in) {
-        return collections[field].read(in);
+    final @Nullable Object readCollection(int field, In in, @Nullable PartialState partial) {
+        FlatCollection collection = collections[field];
+        return partial != null && partial.skips(field, collection, in) ? null : collection.read(in);
+    }
+
+    static boolean copiesCollection(int field, Out out, @Nullable PartialState partial) {
+        return partial != null && partial.copies(field, out);
     }
 
     /**
      * Writes the declaration of the value's type and all that follows. The value must be of exactly that class. Null, after some bytes,
      * if an array or a collection is missing, large or held twice, or if a part is a long string or one of the constants.
      */
-    abstract Object @Nullable [] write(Object value, Out out, @Nullable ConstantFinder constants);
+    abstract Object @Nullable [] write(
+            Object value, Out out, @Nullable ConstantFinder constants, @Nullable PartialState partial);
 
     /** The reverse, for a blank object of that class. Null if the bytes have another form. It throws if they are damaged. */
-    abstract Object @Nullable [] read(Object blank, In in);
+    abstract Object @Nullable [] read(Object blank, In in, @Nullable PartialState partial);
 
     static boolean isNamed(@Nullable ConstantFinder constants, @Nullable Object part) {
         return constants != null && part != null && constants.maybeCompared(part, true) != null;

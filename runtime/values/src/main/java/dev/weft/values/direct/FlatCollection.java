@@ -15,8 +15,10 @@ import dev.weft.values.reflect.RawMemory;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import java.lang.reflect.Field;
 import java.util.Collection;
 import java.util.Map;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +42,13 @@ final class FlatCollection {
 
     private final Reading reading = new Reading();
 
-    FlatCollection(Shapes.OfClass known, CollectionCodec codec, byte[] tag, boolean isState) {
+    private final Field field;
+
+    /** 0 until it is asked for. Threads race to set it. */
+    private long mask;
+
+    FlatCollection(Field field, Shapes.OfClass known, CollectionCodec codec, byte[] tag, boolean isState) {
+        this.field = field;
         this.type = known.type();
         this.isMap = Map.class.isAssignableFrom(type);
         this.codec = codec;
@@ -88,8 +96,23 @@ final class FlatCollection {
         return true;
     }
 
-    /** It throws if the bytes have another form. */
-    Object read(In in) {
+    /** Its field's bit, as a mask. */
+    long mask(ToIntFunction<Field> bits) {
+        if (mask == 0) {
+            mask = 1L << bits.applyAsInt(field);
+        }
+        return mask;
+    }
+
+    /** Passes over what {@link #read} would read. */
+    void skip(In in) {
+        var _ = readType(in);
+        in.skip(in.count());
+        NeedsWalk.unless(Scalars.skipRow(in.count(), in));
+    }
+
+    /** Gives the collection's identity hash code, or 0. */
+    private int readType(In in) {
         int at = in.skip((isHashed ? 1 + Integer.BYTES : 0) + tag.length);
         byte[] bytes = in.array();
         int hash = 0;
@@ -99,8 +122,14 @@ final class FlatCollection {
             at += 1 + Integer.BYTES;
         }
         NeedsWalk.unless(RawMemory.matches(bytes, at, tag));
+        return hash;
+    }
+
+    /** It throws if the bytes have another form. */
+    Object read(In in) {
+        int hash = readType(in);
         int length = in.count();
-        In head = new In(bytes, in.skip(length), length);
+        In head = new In(in.array(), in.skip(length), length);
         int count = in.count();
         NeedsWalk.unless(count <= in.remaining() && count <= 2 * MOST_ELEMENTS);
         Object value = codec.create(head, count, reading);
@@ -108,15 +137,16 @@ final class FlatCollection {
             IdentityHashes.give(value, hash);
         }
         @Nullable Object[] parts = count == 0 ? TypeCodec.NO_PARTS : new Object[count];
-        for (int next = 0; next < count; next = Scalars.readNumbers(parts, next + 1, in)) {
+        for (int next = 0; next < count; ) {
             int kind = in.count();
             if (kind == Tag.STRING) {
                 String text = StringLiterals.read(in);
                 NeedsWalk.unless(text.length() < Tag.LONG_STRING); // a later part may name it by its number
-                parts[next] = text;
+                parts[next++] = text;
             } else {
                 NeedsWalk.unless(kind < Tag.STRING);
                 parts[next] = Scalars.read(kind, in);
+                next = Scalars.readNumbers(parts, next + 1, in);
             }
         }
         NeedsWalk.unless(codec.fillNew(value, parts));

@@ -69,12 +69,17 @@ final class FlatGenerator {
                                                 .return_())
                                 .withMethodBody(
                                         "write",
-                                        type(Object[].class, Object.class, Out.class, ConstantFinder.class),
+                                        type(
+                                                Object[].class,
+                                                Object.class,
+                                                Out.class,
+                                                ConstantFinder.class,
+                                                PartialState.class),
                                         0,
                                         code -> new FlatGenerator(code, true).method(layout))
                                 .withMethodBody(
                                         "read",
-                                        type(Object[].class, Object.class, In.class),
+                                        type(Object[].class, Object.class, In.class, PartialState.class),
                                         0,
                                         code -> new FlatGenerator(code, false).method(layout)));
         try {
@@ -208,7 +213,10 @@ final class FlatGenerator {
         if (writes) {
             inValue(slot);
             call(RawMemory.class, "getReference", Object.class, Object.class, long.class);
-            code.dup().astore(part).ifnull(givesUp).aload(CONSTANTS).aload(part);
+            Label written = code.newLabel();
+            code.astore(part).loadConstant(number).aload(BUFFER).aload(code.parameterSlot(3));
+            call(FlatCodec.class, "copiesCollection", boolean.class, int.class, Out.class, PartialState.class);
+            code.ifne(written).aload(part).ifnull(givesUp).aload(CONSTANTS).aload(part);
             call(FlatCodec.class, "isNamed", boolean.class, ConstantFinder.class, Object.class);
             code.ifne(givesUp);
             arrays.forEach(earlier -> code.aload(part).aload(earlier).if_acmpeq(givesUp));
@@ -217,10 +225,13 @@ final class FlatGenerator {
                     desc(FlatCodec.class),
                     "writeCollection",
                     type(boolean.class, int.class, Object.class, Out.class, ConstantFinder.class));
-            code.ifeq(givesUp);
+            code.ifeq(givesUp).labelBinding(written);
         } else {
-            code.aload(0).loadConstant(number).aload(BUFFER);
-            code.invokevirtual(desc(FlatCodec.class), "readCollection", type(Object.class, int.class, In.class))
+            code.aload(0).loadConstant(number).aload(BUFFER).aload(code.parameterSlot(2));
+            code.invokevirtual(
+                            desc(FlatCodec.class),
+                            "readCollection",
+                            type(Object.class, int.class, In.class, PartialState.class))
                     .astore(part);
             inValue(slot); // the field has held an object of that very class
             code.aload(part);

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 record FlatLayout(List<Run> runs, List<FieldSlot> references, List<@Nullable FlatCollection> collections) {
     /** With {@link FlatCodec}'s limit on arrays, these keep an object far below the limits on size, and its code small. */
-    private static final int MOST_REFERENCES = 16;
+    static final int MOST_REFERENCES = 16;
 
     private static final int MOST_RUN_BYTES = 2048;
 
@@ -57,7 +57,7 @@ record FlatLayout(List<Run> runs, List<FieldSlot> references, List<@Nullable Fla
         for (FieldSlot slot : references) {
             Class<?> type = slot.field().getType();
             FlatCollection collection =
-                    isFlat(slot) ? null : maybeCollection(likely[collections.size()], declared, isState, shapes);
+                    isFlat(slot) ? null : maybeCollection(slot, likely[collections.size()], declared, isState, shapes);
             collections.add(collection);
             if (!isFlat(slot)) {
                 if (collection == null) {
@@ -81,7 +81,7 @@ record FlatLayout(List<Run> runs, List<FieldSlot> references, List<@Nullable Fla
 
     /** Adds its class to those that the graph has declared. */
     private static @Nullable FlatCollection maybeCollection(
-            @Nullable Class<?> type, List<Class<?>> declared, boolean isState, Shapes shapes) {
+            FieldSlot slot, @Nullable Class<?> type, List<Class<?>> declared, boolean isState, Shapes shapes) {
         Shapes.OfClass known = type == null ? null : shapes.of(type);
         if (known == null || !(known.shape() instanceof CollectionShape shape) || !(isState || known.fitsCalls())) {
             return null;
@@ -93,7 +93,7 @@ record FlatLayout(List<Run> runs, List<FieldSlot> references, List<@Nullable Fla
         byte[] tag = number < 0
                 ? shape.declaration
                 : new Out().varint((long) Tag.FIRST_TYPE + number).toBytes();
-        return new FlatCollection(known, (CollectionCodec) shape.codec, tag, isState);
+        return new FlatCollection(slot.field(), known, (CollectionCodec) shape.codec, tag, isState);
     }
 
     boolean hasCollections() {

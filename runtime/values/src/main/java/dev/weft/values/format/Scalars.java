@@ -100,4 +100,27 @@ public final class Scalars {
         in.skip(at - in.position());
         return next;
     }
+
+    /** Passes over that many scalars. False, after some bytes, if another value comes first. */
+    public static boolean skipRow(int count, In in) {
+        byte[] bytes = in.array();
+        int at = in.position();
+        int end = at + in.remaining();
+        for (int left = count; left > 0; left--) {
+            int tag = at < end ? bytes[at++] : -1;
+            if (tag == Tag.STRING) {
+                int head = at < end ? bytes[at++] : -1;
+                if (head < 0) {
+                    return false; // a long string has a longer head
+                }
+                at += Text.bytesAfter(head);
+            } else if (tag == Tag.LONG || tag == Tag.INT) {
+                at += tag == Tag.LONG ? Long.BYTES : Integer.BYTES;
+            } else if (tag < Tag.NULL || tag > Tag.TRUE) {
+                return false;
+            }
+        }
+        in.skip(at - in.position());
+        return true;
+    }
 }

@@ -54,6 +54,11 @@ public final class Text {
         return (byte) (length << 1);
     }
 
+    /** How many bytes follow that head. */
+    static int bytesAfter(int head) {
+        return (head >>> 1) << (head & 1);
+    }
+
     /** Reads the head of a string. Gives its length if it has a byte for each character, and else -1. */
     public static int latin1Length(In in) {
         int head = in.count();

@@ -23,6 +23,9 @@ open class Tray : Rack() {
     override val top = Crate()
     var count = 0
 
+    @JvmField
+    val notes = ArrayList<String>()
+
     fun lane(name: String): MutableList<String> = lanes.getOrPut(name) { ArrayList() }
 
     private fun hidden() = top
@@ -75,12 +78,38 @@ open class Tray : Rack() {
             top.note = note
         }
 
+    inline fun putLater(crossinline what: () -> String) = Runnable { items.add(what()) }.run()
+
+    inline fun putByAnObject(crossinline what: () -> String) = object : Runnable {
+        override fun run() {
+            check(items.add(what()))
+        }
+    }.run()
+
+    inline fun putByAReference(what: () -> String) = listOf(what()).forEach(items::add)
+
+    inline fun putByAHelper(what: () -> String) = check(itemsOf(this).add(what()))
+
+    inline fun putByAnExtension(what: () -> String) = check(allItems().add(what()))
+
+    inline fun putInAScope(what: () -> String) = let { check(it.items.add(what())) }
+
+    inline fun putInADefault(into: MutableList<String> = items, what: () -> String) = check(into.add(what()))
+
+    inline fun putInEither(other: Tray?, what: () -> String) = check((other ?: this).items.add(what()))
+
+    inline fun putInAField(what: () -> String) = check(notes.add(what()))
+
     fun putInAnother(other: Tray) = other.put { "from a tray" }
 
     fun putInItself() = put { "from itself" }
 
-    override fun toString() = "$items $lanes ${top.note} $count"
+    override fun toString() = "$items $lanes ${top.note} $count $notes"
 }
+
+fun itemsOf(tray: Tray) = tray.items
+
+fun Tray.allItems() = items
 
 class Loader : BiFunction<Tray, String, String> {
     override fun apply(tray: Tray, way: String): String {
@@ -107,6 +136,15 @@ class Loader : BiFunction<Tray, String, String> {
             "inAnotherObject" -> dev.weft.Weft.get(Tray::class.java, "helper").putInAnother(tray)
             "statementAroundATry" -> tray.items.add(try { way.substring(1) } catch (e: Exception) { "" })
             "statementWithAnExtension" -> tray.items.sort()
+            "innerLambda" -> tray.putLater { "lost" }
+            "innerObject" -> tray.putByAnObject { "lost" }
+            "reference" -> tray.putByAReference { "lost" }
+            "helper" -> tray.putByAHelper { "lost" }
+            "extension" -> tray.putByAnExtension { "lost" }
+            "scopeFunction" -> tray.putInAScope { "lost" }
+            "defaultOfAnInlineMethod" -> tray.putInADefault { "lost" }
+            "eitherObject" -> tray.putInEither(null) { "lost" }
+            "field" -> tray.putInAField { "lost" }
             else -> error(way)
         }
         return "$tray"

@@ -11,6 +11,7 @@ import java.lang.reflect.Modifier;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import tools.jackson.databind.JacksonSerializable;
 
 /**
  * All of Jackson's annotations in a class and its supertypes. The console writes the class itself only if it knows of each, in its
@@ -104,13 +105,21 @@ final class JacksonMarks {
         return type.getName().matches("(com\\.fasterxml|tools)\\.jackson\\..*");
     }
 
-    /** The classes of the annotations. */
+    /** The classes of the annotations, and of the interface by which an object writes itself. */
     Stream<Class<?>> kinds() {
-        return marks.stream().map(mark -> mark.annotation.annotationType());
+        return Stream.concat(marks.stream().map(mark -> mark.annotation.annotationType()), waysToWriteItself());
+    }
+
+    /** The console's Jackson knows only its own class of that interface. */
+    private Stream<Class<?>> waysToWriteItself() {
+        return Classes.withSupertypes(type)
+                .filter(level -> isJacksons(level)
+                        && level.getSimpleName().endsWith("Serializable")
+                        && level != JacksonSerializable.class);
     }
 
     boolean areAllFollowed() {
-        return marks.stream().allMatch(this::isFollowed);
+        return waysToWriteItself().findAny().isEmpty() && marks.stream().allMatch(this::isFollowed);
     }
 
     private boolean isFollowed(Mark mark) {

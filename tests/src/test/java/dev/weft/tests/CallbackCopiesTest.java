@@ -13,7 +13,9 @@ import dev.weft.tests.harness.OnCluster;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -372,6 +374,87 @@ class CallbackCopiesTest {
             }
         }
 
+        private record Order(Booking booking, int[] tries) {}
+
+        private final class OfAnOrder implements Runnable {
+            private final Order order;
+
+            OfAnOrder(Order order) {
+                this.order = order;
+            }
+
+            @Override
+            public void run() {
+                order.booking.carrier = name();
+            }
+        }
+
+        private final class OfAFilledMap implements Runnable {
+            private final Map<String, Booking> bookings;
+
+            OfAFilledMap(Map<String, Booking> bookings) {
+                this.bookings = bookings;
+            }
+
+            @Override
+            public void run() {
+                bookings.remove("first").carrier = name();
+            }
+        }
+
+        private final class OfACopy implements Runnable {
+            private final List<Booking> bookings;
+
+            OfACopy(List<Booking> bookings) {
+                this.bookings = new ArrayList<>(bookings);
+            }
+
+            @Override
+            public void run() {
+                Booking next = bookings.removeFirst();
+                calls++;
+                if (calls > 1) {
+                    next.carrier = name();
+                }
+            }
+        }
+
+        private final class OfAFoundOne implements Runnable {
+            private final Booking booking;
+
+            OfAFoundOne(Booking booking) {
+                this.booking = booking;
+            }
+
+            @Override
+            public void run() {
+                booking.carrier = name();
+            }
+        }
+
+        String signByAWrappingListener(Dock dock, String way) {
+            Booking booking = new Booking();
+            List<Booking> both = List.of(new Booking(), booking);
+            Map<String, Booking> byName = new HashMap<>();
+            byName.put("first", booking);
+            dock.listen(
+                    switch (way) {
+                        case "in a record" -> new OfAnOrder(new Order(booking, new int[1]));
+                        case "in a map that was filled" -> new OfAFilledMap(byName);
+                        case "from a list" -> new OfAFoundOne(both.getLast());
+                        default -> new OfACopy(both);
+                    });
+            try {
+                dock.fire();
+                if (way.equals("in its own copy")) {
+                    dock.fire();
+                }
+            } catch (RefusedError e) {
+                return "refused after " + calls;
+            }
+            return both.getLast().carrier + booking.carrier;
+        }
+
         String signByAnotherKeptListener(Dock dock, String way) {
             Booking booking = new Booking();
             Settable settable = new Settable();
@@ -483,6 +566,11 @@ class CallbackCopiesTest {
     }
 
     @Test
+    void alsoInATransaction() {
+        assertThat(Weft.atomically(() -> carrier().signWhatAStaticHas(dock()))).isEqualTo("refused");
+    }
+
+    @Test
     void norOneToACapturedValue() {
         assertThat(carrier().countByALateTask(dock())).isIn("[nobody]", "RefusedError");
     }
@@ -541,11 +629,32 @@ class CallbackCopiesTest {
     }
 
     @Test
-    @KnownBug(value = "kept-listener", failsWith = "\\[the sender's booking].*\"nobody\"")
     void alsoIfTheValueIsInsideAListThatMayChange() {
         assertThat(carrier().signByAnotherKeptListener(dock(), "in a new list"))
                 .as("the sender's booking")
                 .isIn("Kestrel", "refused");
+    }
+
+    @Test
+    void orInsideAnyOtherValue() {
+        for (String way : List.of("in a record", "in a map that was filled")) {
+            assertThat(carrier().signByAWrappingListener(Weft.get(Dock.class, key + way), way))
+                    .as(way)
+                    .startsWith("refused");
+        }
+    }
+
+    @Test
+    void aListenerMayChangeItsOwnCopyOfAListButNotTheElements() {
+        assertThat(carrier().signByAWrappingListener(dock(), "in its own copy")).isEqualTo("refused after 2");
+    }
+
+    @Test
+    @KnownBug(value = "kept-listener", failsWith = "\\[the sender's booking].*\"nobodynobody\"")
+    void norIsAChangeLostToWhatItsMakerHasGotFromACall() {
+        assertThat(carrier().signByAWrappingListener(dock(), "from a list"))
+                .as("the sender's booking")
+                .isIn("KestrelKestrel", "refused after 0");
     }
 
     @Test

@@ -13,12 +13,17 @@ import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.Tag;
@@ -35,6 +40,19 @@ class LeftTasksTest {
         LATCH,
         NOTHING
     }
+
+    /** How a task is given to a pool. */
+    enum Given {
+        SUBMITTED,
+        WITH_OTHERS,
+        AS_A_STAGE,
+        BY_A_TASK,
+        DROPPED,
+        SCHEDULED
+    }
+
+    private static final ScheduledExecutorService POOL =
+            Executors.newScheduledThreadPool(4, Thread.ofPlatform().daemon().factory());
 
     record Restock(Depot depot, Lock lock, Box gate) implements Callable<Integer> {
         @Override
@@ -135,6 +153,54 @@ class LeftTasksTest {
             });
             gate.add(1);
             task.join();
+        }
+
+        /** The gate's count becomes 1 once the task runs, and 3 once it has ended. */
+        @SuppressWarnings("FutureReturnValueIgnored")
+        void setByAFuture(Given given, Depot target, Box gate) throws Exception {
+            CountDownLatch ended = new CountDownLatch(1);
+            Weft.start(() -> {
+                ended.await();
+                return gate.add(1);
+            });
+            Callable<Integer> task = () -> {
+                try {
+                    pass(gate);
+                    return target.set(1);
+                } finally {
+                    ended.countDown();
+                }
+            };
+            switch (given) {
+                case SUBMITTED -> POOL.submit(task).get();
+                case WITH_OTHERS -> POOL.invokeAll(List.of(task));
+                case AS_A_STAGE ->
+                    CompletableFuture.supplyAsync(() -> catchThrowable(task::call), POOL)
+                            .join();
+                case BY_A_TASK -> POOL.submit(() -> POOL.submit(task).get()).get();
+                case DROPPED -> POOL.submit(task);
+                case SCHEDULED -> POOL.schedule(task, 0, TimeUnit.SECONDS).get();
+            }
+            ended.await();
+        }
+
+        /** The task makes its calls only after the call has been in {@code wait} for longer than a voucher lasts. */
+        int awaitInTheMonitor(Box box) throws Exception {
+            Future<Integer> task = POOL.submit(() -> {
+                box.add(1);
+                Thread.sleep(6_000);
+                box.add(1);
+                synchronized (this) {
+                    notifyAll();
+                    return set(7);
+                }
+            });
+            synchronized (this) {
+                while (stock == 0) {
+                    wait();
+                }
+            }
+            return task.get();
         }
 
         /** The task is there so that the second step follows the first even if the caller dies. */
@@ -276,8 +342,48 @@ class LeftTasksTest {
     }
 
     @Test
+    void norDoesOneWhoseFutureTheCallKeeps() throws Exception {
+        for (Given given : EnumSet.range(Given.SUBMITTED, Given.BY_A_TASK)) {
+            assertThat(stockAfterAFailedCall(given)).as("%s", given).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void aTaskThatIsDroppedOrScheduledOutlivesItsCall() throws Exception {
+        for (Given given : EnumSet.range(Given.DROPPED, Given.SCHEDULED)) {
+            assertThat(stockAfterAFailedCall(given)).as("%s", given).isOne();
+        }
+    }
+
+    @Test
+    void aTaskIsNotHeldUpWhileItsCallRests() throws Exception {
+        Depot depot = fresh();
+        Box box = awayFrom(depot);
+        assertThat(Weft.start(() -> depot.awaitInTheMonitor(box)).join(EVENTUALLY))
+                .isEqualTo(7);
+    }
+
+    /** The caller sets 2 once it has its error, and the task would then set 1. */
+    private int stockAfterAFailedCall(Given given) throws Exception {
+        Depot depot = fresh();
+        Depot target = Weft.get(Depot.class, UUID.randomUUID().toString());
+        Box gate = Box.fresh();
+        Victim caller = Victim.start(() -> {
+            depot.setByAFuture(given, target, gate);
+            return null;
+        });
+        gate.awaitCount(1);
+        caller.kill();
+        caller.awaitFailure();
+        target.set(2);
+        gate.add(1);
+        gate.awaitCount(3);
+        return target.stock();
+    }
+
+    @Test
     @KnownBug(value = "failed-calls-task-elsewhere", failsWith = "the write that followed the error")
-    void norOneToAnotherObject() throws Exception {
+    void norDoesAStartedThreadThatItJoins() throws Exception {
         assertTheRetryStays(fresh(), fresh());
     }
 

@@ -77,13 +77,26 @@ class ReleasingFinallysTest {
         BEFORE_A_LATER_WRAPPER,
         FLAG_RIGHT_AFTER_TAKING,
         FLAG_THAT_SAYS_TAKEN,
-        RESULT_OF_A_HELPER_THAT_TAKES
+        RESULT_OF_A_HELPER_THAT_TAKES,
+        COUNT_THAT_RISES_WITH_EACH,
+        BOTH_AT_ONCE_FOR_TWO_RELEASES,
+        NAMESAKE_IN_ANOTHER_PART,
+        COUNT_THAT_FALLS_ONCE_HANDED_ON,
+        BOTH_AT_ONCE_FOR_ONE_RELEASE
     }
 
     record Permit(Semaphore from) implements AutoCloseable {
         @Override
         public void close() {
             from.release();
+        }
+    }
+
+    static final class Bank {
+        final Semaphore slots;
+
+        Bank(Semaphore slots) {
+            this.slots = slots;
         }
     }
 
@@ -122,6 +135,8 @@ class ReleasingFinallysTest {
     static class Ferry {
         private final Semaphore seats = new Semaphore(2);
         private final Semaphore ramp = new Semaphore(1);
+        private final Bank near = new Bank(seats);
+        private final Bank far = new Bank(ramp);
         private final Object monitor = new Object();
         private final ReentrantLock lock = new ReentrantLock();
         private transient @Nullable Semaphore owed;
@@ -176,6 +191,11 @@ class ReleasingFinallysTest {
                 case FLAG_RIGHT_AFTER_TAKING -> flagRightAfterTaking(gate);
                 case FLAG_THAT_SAYS_TAKEN -> flagThatSaysTaken(gate);
                 case RESULT_OF_A_HELPER_THAT_TAKES -> resultOfAHelperThatTakes(gate);
+                case COUNT_THAT_RISES_WITH_EACH -> countThatRisesWithEach(gate);
+                case BOTH_AT_ONCE_FOR_TWO_RELEASES -> bothAtOnceForTwoReleases(gate);
+                case NAMESAKE_IN_ANOTHER_PART -> namesakeInAnotherPart(gate);
+                case COUNT_THAT_FALLS_ONCE_HANDED_ON -> countThatFallsOnceHandedOn(gate);
+                case BOTH_AT_ONCE_FOR_ONE_RELEASE -> bothAtOnceForOneRelease(gate);
                 case HELPER_IF_TAKEN -> helperIfTaken(gate);
                 case HELPER_THAT_CHOOSES -> helperThatChooses(gate, false);
                 case HELPER_THAT_TESTS_FOR_NULL -> helperThatTestsForNull(gate);
@@ -820,6 +840,58 @@ class ReleasingFinallysTest {
             }
         }
 
+        private void countThatRisesWithEach(Box gate) throws InterruptedException {
+            int taken = 0;
+            try {
+                while (taken < 2) {
+                    seats.acquire();
+                    taken++;
+                }
+                pass(gate);
+            } finally {
+                seats.release(taken);
+            }
+        }
+
+        private void bothAtOnceForTwoReleases(Box gate) throws InterruptedException {
+            seats.acquire(2);
+            try {
+                pass(gate);
+            } finally {
+                seats.release();
+                seats.release();
+            }
+        }
+
+        private void bothAtOnceForOneRelease(Box gate) throws InterruptedException {
+            seats.acquire(2);
+            try {
+                pass(gate);
+            } finally {
+                seats.release();
+            }
+        }
+
+        private void namesakeInAnotherPart(Box gate) throws InterruptedException {
+            near.slots.acquire();
+            try {
+                pass(gate);
+            } finally {
+                far.slots.release();
+            }
+        }
+
+        private void countThatFallsOnceHandedOn(Box gate) throws InterruptedException {
+            int own = 1;
+            seats.acquire();
+            try {
+                pass(gate);
+                own--;
+            } finally {
+                seats.release(own);
+            }
+        }
+
         private boolean trySeat() {
             return seats.tryAcquire();
         }
@@ -936,6 +1008,16 @@ class ReleasingFinallysTest {
 
     @Test
     void aFlagThatSaysThatThePermitWasTakenFreesIt() throws Exception {
-        assertFree(2, EnumSet.range(Form.FLAG_THAT_SAYS_TAKEN, Form.RESULT_OF_A_HELPER_THAT_TAKES));
+        assertFree(2, EnumSet.range(Form.FLAG_THAT_SAYS_TAKEN, Form.BOTH_AT_ONCE_FOR_TWO_RELEASES));
+    }
+
+    @Test
+    void aReleaseOfAnotherSemaphoreOrOfFewerPermitsFreesNone() throws Exception {
+        assertFree(1, EnumSet.of(Form.NAMESAKE_IN_ANOTHER_PART, Form.COUNT_THAT_FALLS_ONCE_HANDED_ON));
+    }
+
+    @Test
+    void oneReleaseDoesNotFreeTwoPermitsThatWereTakenAtOnce() throws Exception {
+        assertThat(freeAfterAFailover(Form.BOTH_AT_ONCE_FOR_ONE_RELEASE)).isLessThan(2);
     }
 }

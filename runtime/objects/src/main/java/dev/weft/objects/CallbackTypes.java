@@ -12,7 +12,9 @@ import dev.weft.values.reflect.JdkValues;
 import java.io.Serializable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +24,14 @@ final class CallbackTypes {
     private static final ClassValue<Boolean> HAS_DATA = new ClassValue<>() {
         @Override
         protected Boolean computeValue(Class<?> type) {
-            return isCallback(type) && !Fields.of(type).stream().allMatch(CallbackTypes::isFixed);
+            // The elements of a subclass of a JDK collection make it data, as an LRU map is, and no callback.
+            Class<?> base = Classes.jdkBase(type);
+            boolean hasElements =
+                    Classes.isAny(base, Collection.class, Map.class) && !Modifier.isAbstract(base.getModifiers());
+            return isCallback(type)
+                    && Fields.of(type).stream()
+                            .anyMatch(field ->
+                                    !isFixed(field) && !(hasElements && Classes.isJdk(field.getDeclaringClass())));
         }
     };
 
@@ -45,6 +54,12 @@ final class CallbackTypes {
         return !type.isHidden()
                 && (type.getSuperclass() != Object.class
                         || !INTERFACES_OF_DATA.containsAll(List.of(type.getInterfaces())));
+    }
+
+    /** Whether the value is a callback that others can call. */
+    static boolean isListener(Object value) {
+        Class<?> type = value.getClass();
+        return hasData(type) && (type.isHidden() || isInnerListener(type));
     }
 
     /** The object whose code has made the callback, if that has captured it. */

@@ -76,7 +76,7 @@ final class KeptArguments {
     /** Comes before the last comparison of a call that may have put its arguments where they outlast it. */
     static void keep(BorrowedValues borrowed, String callName) {
         long name = ThreadLocalRandom.current().nextLong() | 1;
-        List<@Nullable Object> copies = borrowed.keepArguments(name);
+        List<@Nullable Object> copies = borrowed.keepArguments(name, CallbackTypes::isListener);
         if (copies.isEmpty()) {
             return;
         }
@@ -150,6 +150,7 @@ final class KeptArguments {
         }
         Frame call = FrameTasks.callOf(own);
         Identity.require(call.body()).markHasLent();
+        FrameTasks.stay(call);
         Unsettled unsettled =
                 UNSETTLED.putIfAbsent(call, new Unsettled(new ConcurrentLinkedQueue<>(), new AtomicInteger()));
         unsettled.loans.add(new Loan(borrower, name, weakly(originals), borrowed));

@@ -40,10 +40,7 @@ final class KeptCallbacks implements CapturedCopies {
         data.removeIf(one -> !(one instanceof Iterator));
         data.stream().filter(KeptCopies::needsGuarding).forEach(copies::add);
         if (isInnerListener) {
-            List<?> reused = ReusedValues.fieldsOf(callback.getClass()).stream()
-                    .map(slot -> slot.get(callback))
-                    .toList();
-            KeptCopies.reachedFrom(reused, _ -> true).stream()
+            KeptCopies.reachedFrom(reusedIn(callback), _ -> true).stream()
                     .filter(KeptCopies::needsGuarding)
                     .forEach(copies::add);
             data.addAll(KeptCopies.reachedFrom(values(callback, false), one -> !(one instanceof Semaphore)));
@@ -57,6 +54,22 @@ final class KeptCallbacks implements CapturedCopies {
             copies.addAll(PartPaths.exactPartsAmong(sender, data));
         }
         return copies;
+    }
+
+    /** The objects in the listener's own fields that its maker goes on to use. A new list around them is the listener's. */
+    private static List<Object> reusedIn(Object listener) {
+        List<Object> reused = new ArrayList<>();
+        for (ReusedValues.Reuse reuse : ReusedValues.of(listener.getClass())) {
+            Object value = reuse.field().get(listener);
+            if (value != null && reuse.isWhole()) {
+                reused.add(value);
+            } else if (value != null) {
+                KeptCopies.reachedFrom(List.of(value), part -> part != listener).stream()
+                        .filter(part -> part != value && reuse.mayHaveGoneIn(part))
+                        .forEach(reused::add);
+            }
+        }
+        return reused;
     }
 
     @Override

@@ -60,7 +60,7 @@ class HandOversTest {
             ThreadFactory.class,
             Timer.class);
 
-    private static final Set<String> HOOKS = Set.of("task", "queued", "threaded", "tasks");
+    private static final Set<String> HOOKS = Set.of("task", "awaited", "queued", "threaded", "tasks");
 
     @Test
     void noCodeIsHandedOverWithoutAHook() {

@@ -23,15 +23,19 @@ import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JacksonSerializable;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.annotation.JsonSerialize;
+import tools.jackson.databind.jsontype.TypeSerializer;
 
 /** An HTTP result shows nothing that an annotation of Jackson's hides, whatever that is and wherever it stands. */
 @SuppressWarnings({"UnusedVariable", "UnusedMethod"}) // only Jackson reads some members
@@ -192,6 +196,73 @@ class HttpSecretsTest {
     @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.PUBLIC_ONLY)
     public static class Detected extends Holder {}
 
+    public static class WritesItself extends JacksonSerializable.Base {
+        private final String pin = SECRET;
+
+        @Override
+        public void serialize(JsonGenerator out, SerializationContext context) {
+            out.writeString("shown");
+        }
+
+        @Override
+        public void serializeWithType(JsonGenerator out, SerializationContext context, TypeSerializer types) {
+            serialize(out, context);
+        }
+    }
+
+    public static class BeansTransient extends Named {
+        private final String pin = SECRET;
+
+        @java.beans.Transient
+        public String getPin() {
+            return pin;
+        }
+    }
+
+    public enum Code {
+        C4111222;
+
+        @JsonValue
+        String masked() {
+            return "shown";
+        }
+    }
+
+    public static class MaskedConstant {
+        public Code code = Code.C4111222;
+    }
+
+    public static class MaskedConstantAsAKey {
+        public Map<Code, Integer> counts = Map.of(Code.C4111222, 1);
+    }
+
+    public static class MaskedKeys {
+        @JsonSerialize(keyUsing = StarsAsAName.class)
+        public Map<String, Integer> counts = Map.of(SECRET, 1);
+    }
+
+    public static class StarsAsAName extends ValueSerializer<Object> {
+        @Override
+        public void serialize(Object value, JsonGenerator out, SerializationContext context) {
+            out.writeName("shown");
+        }
+    }
+
+    public static class ListOnAMap {
+        @JsonIgnoreProperties("pin")
+        public Map<String, String> more = Map.of("pin", SECRET, "name", "shown");
+    }
+
+    public static class ListOnAnOptional {
+        @JsonIgnoreProperties("pin")
+        public Optional<Holder> holder = Optional.of(new Holder());
+    }
+
+    public static class ListAroundUnfollowedElements {
+        @JsonIgnoreProperties("pin")
+        public List<Detected> inner = List.of(new Detected());
+    }
+
     @JsonFilter("public")
     public static class Filtered extends Holder {}
 
@@ -261,7 +332,15 @@ class HttpSecretsTest {
                 "GetterInAFieldsPlace",
                 "Undetected",
                 "BundleInABundle",
-                "ListAroundAnUnfollowedClass"
+                "ListAroundAnUnfollowedClass",
+                "WritesItself",
+                "BeansTransient",
+                "MaskedConstant",
+                "MaskedConstantAsAKey",
+                "MaskedKeys",
+                "ListOnAMap",
+                "ListOnAnOptional",
+                "ListAroundUnfollowedElements"
             })
     void theRestIsSentWithoutTheSecret(String shape) throws Exception {
         assertThat(show(shape)).contains("shown").doesNotContain(SECRET, "resultError");

@@ -6,6 +6,7 @@ import dev.weft.thread.state.FrameLocks.Borrowing;
 import dev.weft.values.bytecode.ReleasingFinallys;
 import java.lang.StackWalker.StackFrame;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -105,8 +106,10 @@ final class PermitFinallys {
                     .map(Borrowing::name)
                     .collect(Collectors.toCollection(ArrayList::new));
             int before = ReleasingFinallys.pairs(taken, released);
-            taken.add(name);
-            if (ReleasingFinallys.pairs(taken, released) > before) {
+            // A release without a count gives back one permit.
+            int needed = finallys.releaseMany(name) ? 1 : Math.clamp(count, 1, released.size() + 1);
+            taken.addAll(Collections.nCopies(needed, name));
+            if (ReleasingFinallys.pairs(taken, released) >= before + needed) {
                 open.add(new Borrowing(semaphore, name, method, count));
                 return true;
             }

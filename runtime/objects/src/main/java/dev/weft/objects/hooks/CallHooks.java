@@ -72,6 +72,17 @@ public final class CallHooks {
         }
     }
 
+    /** Gives what an inlined method in that class is to pass on in place of its object. */
+    public static @Nullable Object inlinedThis(Class<?> host, @Nullable Object self) {
+        Identity identity = Identity.of(self);
+        if (identity == null || identity.body() != null) {
+            return self;
+        }
+        Object handle = identity.type.handle(identity.ref);
+        Identity.require(handle).markAsThisOf(host);
+        return handle;
+    }
+
     /**
      * For a callback that only a helper may give a part of this object, or a lambda of an extension function. It stays where it is called if its arguments cannot be
      * copied, and the parts that it gets there are guarded.

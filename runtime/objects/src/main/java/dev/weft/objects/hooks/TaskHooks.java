@@ -41,6 +41,11 @@ public final class TaskHooks {
         return Tasks.give(runner, type, task, Tasks.Way.FUTURE);
     }
 
+    /** The same, if the calling code keeps the task's future. */
+    public static @Nullable Object awaited(@Nullable Object runner, Class<?> type, @Nullable Object task) {
+        return Tasks.give(runner, type, task, Tasks.Way.AWAITED);
+    }
+
     /** For an executor's own queue. */
     public static @Nullable Object queued(@Nullable Object runner, Class<?> type, @Nullable Object task) {
         return Tasks.give(runner, type, task, Tasks.Way.QUEUE);
@@ -63,13 +68,13 @@ public final class TaskHooks {
                 : tasks;
     }
 
-    /** As {@link #task}, for a collection or an array of them. */
+    /** As {@link #awaited}, for a collection or an array of them. */
     public static @Nullable Object tasks(@Nullable Object runner, Class<?> type, @Nullable Object tasks) {
         Collection<?> all = tasks instanceof Object[] array ? Arrays.asList(array) : (Collection<?>) tasks;
         if (all != null && !type.isArray() && !all.stream().allMatch(ForkJoinTask.class::isInstance)) {
             return Tasks.giveAll(runner, all);
         } else if (all != null) {
-            all.forEach(task -> task(runner, ForkJoinTask.class, task));
+            all.forEach(task -> awaited(runner, ForkJoinTask.class, task));
         }
         return tasks;
     }

@@ -51,6 +51,10 @@ final class TaskScope {
     @Nullable
     TaskWaiters waiters;
 
+    /** The frame that keeps the task's future. The task fails with that one's call. */
+    @Nullable
+    Frame awaiter;
+
     /** The owner's parts and locks that the task refers to. If there are any, it enters a frame at once. */
     List<Object> handed = List.of();
 
@@ -182,6 +186,20 @@ final class TaskScope {
         return scope;
     }
 
+    /** The same, for a task whose future the calling thread keeps. What a failed call gives out is its clean-up, and goes on. */
+    TaskScope awaitedBy(@Nullable Frame frame) {
+        Frame leader = frame == null || (frame.tasks().isVisiting() && StreamStep.leader() != null)
+                ? StreamStep.leader()
+                : FrameTasks.callOf(frame);
+        if (leader == null || leader.segment == null || (frame != null && frame.isDead())) {
+            return this;
+        }
+        FrameTasks.lead(leader);
+        TaskScope scope = tiedTo(ties);
+        scope.awaiter = leader;
+        return scope;
+    }
+
     /** The same, but for no hold, no transaction and no waiter. It is the own code of whichever thread runs it. */
     TaskScope outsideHolds() {
         return new TaskScope(owner, ties.withoutHolds(), borrowed)
@@ -201,6 +219,7 @@ final class TaskScope {
         scope.keptCopies = keptCopies;
         scope.lineage = lineage;
         scope.waiters = waiters;
+        scope.awaiter = awaiter;
         scope.endsUnheard = endsUnheard;
         scope.isStep = isStep;
         scope.handed = handed;

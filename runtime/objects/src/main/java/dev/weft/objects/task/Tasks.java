@@ -12,6 +12,7 @@ import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Immutables;
 import dev.weft.thread.api.Threads;
+import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.jvm.ThreadLocals;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Lineage;
@@ -62,6 +63,8 @@ public final class Tasks {
     public enum Way {
         /** To something that gives a future, which takes the task's error. */
         FUTURE,
+        /** The same, and the giver keeps that future. */
+        AWAITED,
         /** Into an executor's own queue, which may order the very object or give it back. */
         QUEUE,
         /** To a new Java thread. */
@@ -87,7 +90,7 @@ public final class Tasks {
     public static List<@Nullable Object> giveAll(@Nullable Object runner, Collection<?> tasks) {
         @Nullable Ties[] ties = new Ties[2];
         List<@Nullable Object> given = new ArrayList<>(tasks);
-        given.replaceAll(task -> give(runner, Callable.class, task, Way.FUTURE, ties));
+        given.replaceAll(task -> give(runner, Callable.class, task, Way.AWAITED, ties));
         return given;
     }
 
@@ -133,9 +136,12 @@ public final class Tasks {
         TaskScope scope = TaskScope.ofTask(frame, ties, changeable)
                 .givenBy(
                         frame,
-                        (way != Way.FUTURE && !(task instanceof Future))
+                        (way != Way.FUTURE && way != Way.AWAITED && !(task instanceof Future))
                                 || task instanceof Thread
                                 || task instanceof TimerTask);
+        if (way == Way.AWAITED && !ClassInits.isRunning(Thread.currentThread())) {
+            scope = scope.awaitedBy(frame);
+        }
         if (KeptCopies.any()) {
             scope = scope.with(KeptCopies.handedOnAmong(frame == null ? held(task) : changeable));
         }

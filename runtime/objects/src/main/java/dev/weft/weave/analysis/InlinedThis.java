@@ -21,8 +21,8 @@ import java.util.stream.IntStream;
  * caller, so those calls copy where the source shows no copy.
  */
 public final class InlinedThis {
-    /** What Kotlin and Scala call the local that has an inlined method's object. */
-    private static final Pattern NAME = Pattern.compile("this_.*|.*_this");
+    /** What Kotlin and Scala call the local that has an inlined method's object. Kotlin has another name in a stub for defaults. */
+    private static final Pattern NAME = Pattern.compile("this_.*|.*_this|[$]this([$]iv)+");
 
     private final Listing listing;
     private final Operands operands;
@@ -45,6 +45,17 @@ public final class InlinedThis {
                 && new InlinedThis(listing, operands).isFirstOperandOf(index);
     }
 
+    /** Whether the call gives such an object to other code as that argument, as to an extension function. */
+    public static boolean isPassed(
+            Hierarchy hierarchy, ClassModel caller, Listing listing, Operands operands, int index, int argument) {
+        return listing.at(index) instanceof InvokeInstruction call
+                && call.typeSymbol().parameterType(argument).isClassOrInterface()
+                && hierarchy.isShareable(Names.of(call.typeSymbol().parameterType(argument)))
+                && !call.name().equalsString(Names.CONSTRUCTOR)
+                && ChangedProperties.hasProperties(caller)
+                && new InlinedThis(listing, operands).isGivenBy(operands.producerOfArgument(index, call, argument));
+    }
+
     /** Kotlin calls a private method, or one with defaults, by way of a static. Its accessors of fields end in {@code $p}. */
     private static boolean callsItsFirstOperand(InvokeInstruction call) {
         String name = call.name().stringValue();
@@ -60,7 +71,10 @@ public final class InlinedThis {
             return false;
         }
         followed.set(consumer);
-        int producer = operands.producer(consumer, 0);
+        return isGivenBy(operands.producer(consumer, 0));
+    }
+
+    private boolean isGivenBy(int producer) {
         return switch (listing.at(producer)) {
             case LoadInstruction load ->
                 Locals.nameAt(listing, producer, load.slot())

@@ -79,6 +79,7 @@ final class Prologues {
             site.loadArguments(call.typeSymbol(), slots);
             return;
         }
+        markInlinedThis(site, index, call);
         if (mayRunOutside(site)
                 && CallsToSelf.copiesSomething(site.owner.hierarchy, site.listing, site.operands, index, call)) {
             int[] slots = site.storeArguments(call.typeSymbol());
@@ -89,6 +90,20 @@ final class Prologues {
         if (ChangedProperties.isGetter(site.owner.hierarchy, site.owner.model, site.listing, site.operands, index)) {
             site.code.dup();
             site.hook("changingProperty");
+        }
+    }
+
+    /** The code to which an inlined method gives its object gets a handle like a callback's, whose calls are known wherever they are. */
+    private static void markInlinedThis(WovenMethod site, int index, InvokeInstruction call) {
+        MethodTypeDesc type = call.typeSymbol();
+        for (int i = 0; i < type.parameterCount(); i++) {
+            if (InlinedThis.isPassed(site.owner.hierarchy, site.owner.model, site.listing, site.operands, index, i)) {
+                int[] slots = site.storeArguments(type);
+                site.loadClass(site.owner.model.thisClass().asSymbol()).aload(slots[i]);
+                site.hook("inlinedThis");
+                site.code.checkcast(type.parameterType(i)).astore(slots[i]);
+                site.loadArguments(type, slots);
+            }
         }
     }
 

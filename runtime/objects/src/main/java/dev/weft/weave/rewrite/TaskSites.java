@@ -1,6 +1,7 @@
 package dev.weft.weave.rewrite;
 
 import dev.weft.weave.analysis.HandOvers;
+import dev.weft.weave.analysis.KeptFutures;
 import dev.weft.weave.code.Names;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -38,7 +39,7 @@ final class TaskSites {
             PrivilegedAction.class,
             PrivilegedExceptionAction.class);
 
-    private static final Set<String> TAKE_THE_RUNNER = Names.words("task queued threaded tasks");
+    private static final Set<String> TAKE_THE_RUNNER = Names.words("task awaited queued threaded tasks");
 
     private TaskSites() {}
 
@@ -75,12 +76,12 @@ final class TaskSites {
                 // A thread or a ForkJoinTask, which is its own task.
                 site.code.dup().dup();
                 site.loadClass(ConstantDescs.CD_Object).swap();
-                site.hook("task");
+                site.hook(name.equals("start") ? "task" : "awaited");
                 site.code.pop();
             }
         }
         if (spawns || HandOvers.takesTask(site.owner.hierarchy, owner, name, type)) {
-            wrapArguments(site, call, i -> hookForTask(site, call, type.parameterType(i)));
+            wrapArguments(site, call, i -> hookForTask(site, index, call, type.parameterType(i)));
         } else if ((owner.startsWith("java/util/stream/") || forks(call)) && !site.isNamed(Names.INITIALISER)) {
             wrapArguments(
                     site,
@@ -99,14 +100,22 @@ final class TaskSites {
         return Names.matches(type.descriptorString(), "Ljava/util/(function/\\w+|Comparator);");
     }
 
-    private static @Nullable String hookForTask(WovenMethod site, InvokeInstruction call, ClassDesc parameter) {
+    private static @Nullable String hookForTask(
+            WovenMethod site, int index, InvokeInstruction call, ClassDesc parameter) {
         String owner = call.owner().asInternalName();
         String name = call.name().stringValue();
         if (TASKS.contains(parameter) || CALLBACKS.contains(parameter)) {
             if (HandOvers.makesThreads(site.owner.hierarchy, owner)) {
                 return "threaded";
             }
-            return owner.equals("dev/weft/Weft") ? "starting" : name.equals("execute") ? "queued" : "task";
+            if (owner.equals("dev/weft/Weft")) {
+                return "starting";
+            }
+            return name.equals("execute")
+                    ? "queued"
+                    : KeptFutures.isGivenBy(site.owner.hierarchy, site.listing, site.operands, index)
+                            ? "awaited"
+                            : "task";
         }
         boolean many = parameter.equals(ConstantDescs.CD_Collection) || parameter.isArray();
         if (many && owner.equals("dev/weft/Weft")) {

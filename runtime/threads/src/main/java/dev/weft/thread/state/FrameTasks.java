@@ -28,7 +28,7 @@ public final class FrameTasks {
     /** A new step writes this and then asks whether its call is suspected. Whoever suspects a call does the reverse. */
     private volatile @Nullable Frame stream;
 
-    /** Null unless the frame has {@linkplain #fork forked}. */
+    /** Null unless the frame may {@linkplain #lead lead} other threads. */
     volatile @Nullable StreamWorkers workers;
 
     private boolean visiting;
@@ -266,12 +266,22 @@ public final class FrameTasks {
 
     /** The call may start a parallel stream. */
     public static void fork(Frame frame) {
+        inflate(frame).takesSteps = true;
+        lead(frame);
+    }
+
+    /** Other threads may be bound to the call from now on; see {@link StreamStep}. */
+    public static void lead(Frame frame) {
         FrameTasks part = inflate(frame);
-        part.takesSteps = true;
         if (part.workers == null) {
             part.workers = new StreamWorkers();
             FrameReports.forked(frame);
         }
+    }
+
+    /** The call has work to do at its end, so it must not leave its node. No frame with this part does. */
+    public static void stay(Frame frame) {
+        var _ = inflate(frame);
     }
 
     /** Whether the steps of the call's parallel streams may still leave their saves to it. */

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Such a worker is a logical thread of its own, and its frames in the call's object are judged with the call. Once it goes
  * beyond those, it is <em>bound</em> to the call's thread until the stretch ends: it dies with that thread, and its voucher
  * lasts no longer than that thread's. So the call's error stops it wherever it is.
+ *
+ * <p>The run of a task whose future a call keeps is such a stretch too, but it is only bound, and belongs to no stream.
  */
 public final class StreamStep {
     private static final ThreadLocal<@Nullable StreamStep> CURRENT = new ThreadLocal<>();
@@ -18,30 +20,50 @@ public final class StreamStep {
     /** Spares a process without parallel streams the look-up. Whoever works on one has set it. */
     private static boolean any;
 
-    private final @Nullable Frame waiting;
+    /** The frame to whose call the worker is bound. */
+    private final @Nullable Frame leader;
+
+    private final boolean isOfStream;
     private final @Nullable StreamStep outer;
 
     /** Set under the loop lock. A worker that has died may go on as a new logical thread. */
     private @Nullable ThreadSegment bound;
 
-    private StreamStep(@Nullable Frame waiting, @Nullable StreamStep outer) {
-        this.waiting = waiting;
+    private StreamStep(@Nullable Frame leader, boolean isOfStream, @Nullable StreamStep outer) {
+        this.leader = leader;
+        this.isOfStream = isOfStream;
         this.outer = outer;
     }
 
     /** The frame whose stream the calling thread works on. */
     public static @Nullable Frame waiting() {
-        StreamStep step = any && ThreadLocals.areInUse() ? CURRENT.get() : null;
-        return step == null ? null : step.waiting;
+        StreamStep step = current();
+        return step == null || !step.isOfStream ? null : step.leader;
+    }
+
+    /** The frame whose stream or awaited task the calling thread works on. */
+    public static @Nullable Frame leader() {
+        StreamStep step = current();
+        return step == null ? null : step.leader;
+    }
+
+    private static @Nullable StreamStep current() {
+        return any && ThreadLocals.areInUse() ? CURRENT.get() : null;
     }
 
     /** The calling thread turns to that frame's stream, or to work that is no stream's. Returns what to give {@link #end}. */
     public static @Nullable StreamStep begin(@Nullable Frame waiting) {
-        if (waiting == waiting()) {
-            return null;
-        }
+        return waiting == waiting() && waiting == leader() ? null : push(waiting, true);
+    }
+
+    /** The same, for a task that the frame {@linkplain FrameTasks#lead awaits}. */
+    public static StreamStep beginAwaited(Frame giver) {
+        return push(giver, false);
+    }
+
+    private static StreamStep push(@Nullable Frame leader, boolean isOfStream) {
         any = true;
-        StreamStep step = new StreamStep(waiting, CURRENT.get());
+        StreamStep step = new StreamStep(leader, isOfStream, CURRENT.get());
         CURRENT.set(step);
         return step;
     }
@@ -55,17 +77,17 @@ public final class StreamStep {
 
     /** Comes before the calling thread enters a frame with no operation. */
     public static void visiting(ThreadSegment worker, Ref object) {
-        Frame waiting = waiting();
-        if (waiting != null && !waiting.ref().equals(object)) {
+        Frame leader = leader();
+        if (leader != null && !leader.ref().equals(object)) {
             operating(worker);
         }
     }
 
     /** Comes before the calling thread asks for an operation. A worker of a dead call fails here. */
     public static void operating(ThreadSegment worker) {
-        StreamStep step = any && ThreadLocals.areInUse() ? CURRENT.get() : null;
-        if (step != null && step.waiting != null && step.bound != worker && worker.lifetime != null) {
-            Frame call = FrameTasks.callOf(step.waiting);
+        StreamStep step = current();
+        if (step != null && step.leader != null && step.bound != worker && worker.lifetime != null) {
+            Frame call = FrameTasks.callOf(step.leader);
             if (call.segment != worker && call.segment.loop() == worker.loop()) {
                 worker.await(() -> step.bind(worker, call));
                 worker.checkAlive();
@@ -90,9 +112,9 @@ public final class StreamStep {
     }
 
     private void unbind() {
-        if (bound != null && waiting != null) {
+        if (bound != null && leader != null) {
             try (var _ = bound.loop().lock()) {
-                StreamWorkers.unbind(bound, FrameTasks.callOf(waiting));
+                StreamWorkers.unbind(bound, FrameTasks.callOf(leader));
                 bound = null;
             }
         }

@@ -64,7 +64,7 @@ public final class StreamWorkers {
         of(FrameTasks.callOf(waiting)).claimed = true;
     }
 
-    /** Whether the frame has ever come to a parallel stream. */
+    /** Whether the frame has ever come to a parallel stream, or awaited a task. */
     public static boolean anyOf(Frame frame) {
         return frame.tasks().workers != null;
     }
@@ -133,7 +133,7 @@ public final class StreamWorkers {
     }
 
     public static void kill(ThreadSegment worker, ThreadSegment dead) {
-        worker.kill("it worked on a parallel stream, whose "
+        worker.kill("it worked on a parallel stream or a future, whose "
                 + Objects.requireNonNull(dead.death).describe(dead.id));
     }
 

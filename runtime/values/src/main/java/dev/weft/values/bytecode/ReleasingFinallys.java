@@ -14,6 +14,7 @@ import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.IncrementInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
@@ -340,8 +341,46 @@ public record ReleasingFinallys(String taken, List<Set<String>> released, boolea
                 if (isCallsResource && isCall(at, "close")) {
                     return List.of(Set.of(ANY));
                 }
+                if (isCall(at, "release") && (isForANamesake(at, call) || mayShrink(at, call))) {
+                    return List.of();
+                }
                 return isCall(at, "uncancellable") ? lambdasReleases(at - 1, known) : releasesOf(at, known);
             });
+        }
+
+        /** Whether the two calls read the semaphore's field from different objects, as {@code from.slots} and {@code to.slots} do. */
+        private boolean isForANamesake(int release, int call) {
+            String taken = isAcquisition(call) ? expressionFor(call) : "";
+            String given = expressionFor(release);
+            return taken.contains(".")
+                    && given.startsWith(taken.substring(0, taken.indexOf('.') + 1))
+                    && !given.equals(taken);
+        }
+
+        /** Whether the release's count has a variable that is set after some later call, which may have handed a permit on. */
+        private boolean mayShrink(int release, int call) {
+            Set<Integer> counts = new HashSet<>();
+            for (int at = release - 1; at >= 0 && Objects.equals(lines.get(at), lines.get(release)); at--) {
+                if (steps.get(at) instanceof LoadInstruction load && load.typeKind() == TypeKind.INT) {
+                    counts.add(load.slot());
+                }
+            }
+            boolean followsACall = false;
+            for (int at = call + 1; at < release; at++) {
+                if (followsACall && counts.contains(slotSetAt(at))) {
+                    return true;
+                }
+                followsACall = steps.get(at) instanceof InvokeInstruction ? !isAcquisition(at) : followsACall;
+            }
+            return false;
+        }
+
+        private int slotSetAt(int at) {
+            return switch (steps.get(at)) {
+                case StoreInstruction store -> store.slot();
+                case IncrementInstruction step -> step.slot();
+                default -> -1;
+            };
         }
 
         private boolean isResource(int at, ExceptionCatch range) {

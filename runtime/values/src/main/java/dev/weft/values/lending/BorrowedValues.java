@@ -276,13 +276,13 @@ public final class BorrowedValues {
      * The changeable copies that the call has got as its arguments, by their numbers, with nulls for all other objects. The reply will
      * say that they may be kept under this name. From now on, a store into one counts as late.
      */
-    public List<@Nullable Object> keepArguments(long name) {
+    public List<@Nullable Object> keepArguments(long name, Predicate<Object> isCallback) {
         List<@Nullable Object> arguments = new ArrayList<>(received);
         IdentityIndex wanted = new IdentityIndex();
         IdentityIndex ofCallbacks = new IdentityIndex();
         for (Entry entry : shadow.entries()) {
             Entry holder = entry.holder();
-            if (entry.codec().is(TypeCodec.INNER) || (holder != null && ofCallbacks.find(holder.object()) >= 0)) {
+            if (holder == null ? isCallback.test(entry.object()) : ofCallbacks.find(holder.object()) >= 0) {
                 ofCallbacks.numberOrAdd(entry.object());
             } else if (!entry.codec().is(TypeCodec.IMMUTABLE) && attached.find(entry.object()) < 0) {
                 wanted.numberOrAdd(entry.object());

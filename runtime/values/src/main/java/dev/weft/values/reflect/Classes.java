@@ -1,8 +1,6 @@
 package dev.weft.values.reflect;
 
-import dev.weft.Shared;
 import dev.weft.jdk.JdkAccess;
-import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.List;
@@ -60,22 +58,13 @@ public final class Classes {
                         || (type.isMemberClass() && !Modifier.isStatic(type.getModifiers())));
     }
 
-    /**
-     * Whether a subclass of one of the JDK's has a method, and a field that may lead to something that changes. A list in double braces
-     * has no method, and an LRU map has only its limit.
-     */
+    /** Whether a subclass of one of the JDK's has a method and a field of its own. A list in double braces has no method. */
     public static boolean addsCodeAndData(Class<?> type) {
         List<Class<?>> own = withSupertypes(type).filter(one -> !isJdk(one)).toList();
         return own.stream()
                         .flatMap(one -> Stream.of(one.getDeclaredMethods()))
                         .anyMatch(method -> !method.isSynthetic() && !Modifier.isStatic(method.getModifiers()))
-                && Fields.of(type).stream()
-                        .filter(field -> own.contains(field.getDeclaringClass()))
-                        .map(Field::getType)
-                        .anyMatch(held -> !held.isPrimitive()
-                                && !held.isEnum()
-                                && !held.isAnnotationPresent(Shared.class)
-                                && !JdkValues.contains(held.getName()));
+                && Fields.of(type).stream().anyMatch(field -> own.contains(field.getDeclaringClass()));
     }
 
     /** The class itself, its superclasses and its interfaces, each once. */

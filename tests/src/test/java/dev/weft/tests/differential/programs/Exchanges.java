@@ -7,9 +7,11 @@ import dev.weft.tests.harness.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -127,6 +129,16 @@ public final class Exchanges {
         String show() {
             return bay.toString();
         }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Dock dock && Weft.keyOf(dock).equals(Weft.keyOf(this));
+        }
+
+        @Override
+        public int hashCode() {
+            return bay.byNumber.size() / 100;
+        }
     }
 
     @Shared
@@ -157,6 +169,22 @@ public final class Exchanges {
     @Shared
     static class Carrier {
         private final List<Object> log = new ArrayList<>();
+
+        private final Set<Dock> docks = new HashSet<>();
+
+        /** Its release asks the lender for its hash. */
+        private synchronized void enlist(Dock dock) {
+            docks.add(dock);
+        }
+
+        void keepsItsLenderAsAKey(Dock dock, Relay relay) {
+            dock.with(bay -> {
+                enlist(dock);
+                relay.load(dock);
+                bay.pallets += docks.size();
+                log.add(bay.pallets);
+            });
+        }
 
         synchronized List<Object> log() {
             return log;
@@ -349,6 +377,10 @@ public final class Exchanges {
     @KnownBug(value = "callback-reads-a-stale-copy", failsWith = "but was: \"\\[0]100")
     public static Object readsAnotherThreadsChange(Run run) {
         return show(run, Carrier::readsAnotherThreadsChange);
+    }
+
+    public static Object keepsItsLenderAsAKey(Run run) {
+        return show(run, Carrier::keepsItsLenderAsAKey);
     }
 
     public static Object isSeenWithWhatItHasCollected(Run run) {

@@ -10,13 +10,19 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Inner objects that extend the JDK's collections. Those with code and data of their own are callbacks, and the others are data. */
 public final class JdkSubclassCallbacks {
     private JdkSubclassCallbacks() {}
 
+    static final class Crate {
+        String note = "new";
+    }
+
     @Shared
     public static class Dock {
+        private final Crate crate = new Crate();
         private Collection<String> kept = List.of();
 
         public synchronized String list(Collection<String> into) {
@@ -28,6 +34,11 @@ public final class JdkSubclassCallbacks {
         public synchronized int index(Map<String, String> into) {
             into.put("a", "north");
             return into.size();
+        }
+
+        public synchronized String offer(Collection<Crate> into) {
+            into.add(crate);
+            return crate.note;
         }
 
         public synchronized void keep(Collection<String> listener) {
@@ -42,6 +53,7 @@ public final class JdkSubclassCallbacks {
     @Shared
     public static class Carrier {
         private final List<String> ids = new ArrayList<>();
+        private final Crate own = new Crate();
         private int most = 5;
 
         @SuppressWarnings("serial")
@@ -109,6 +121,58 @@ public final class JdkSubclassCallbacks {
                     + ids;
         }
 
+        boolean sign(Crate crate) {
+            crate.note = "signed " + most;
+            return true;
+        }
+
+        public synchronized String byAMethodOfItsObject(Dock dock) {
+            return dock.offer(new ArrayList<>() {
+                @Override
+                public boolean add(Crate crate) {
+                    return sign(crate);
+                }
+            });
+        }
+
+        private Crate first() {
+            return own;
+        }
+
+        public synchronized String byAGetterOfItsObject(Dock dock) {
+            return dock.list(new ArrayList<>() {
+                        @Override
+                        public boolean add(String id) {
+                            first().note = id;
+                            return true;
+                        }
+                    })
+                    + own.note;
+        }
+
+        public synchronized String byAGenericHelper(Dock dock) {
+            return dock.list(new ArrayList<>() {
+                        @Override
+                        public boolean add(String id) {
+                            Optional.of(Carrier.this).map(Carrier::first).orElseThrow().note = id;
+                            return true;
+                        }
+                    })
+                    + own.note;
+        }
+
+        public synchronized String byACounter(Dock dock) {
+            var counter = new ArrayList<String>() {
+                int calls;
+
+                @Override
+                public boolean add(String id) {
+                    return ++calls < most;
+                }
+            };
+            return dock.list(counter) + counter.calls;
+        }
+
         public synchronized void register(Dock dock) {
             dock.keep(forwarder());
         }
@@ -158,6 +222,24 @@ public final class JdkSubclassCallbacks {
             run.get(Carrier.class, 1).register(dock);
         }
         return dock.tell();
+    }
+
+    public static Object methodOfItsObject(Run run) {
+        return run.get(Carrier.class).byAMethodOfItsObject(run.fresh(Dock.class, 1));
+    }
+
+    public static Object getterOfItsObject(Run run) {
+        return run.get(Carrier.class).byAGetterOfItsObject(run.fresh(Dock.class, 1));
+    }
+
+    @Differs({"RefusedError", "only a copy"})
+    public static Object genericHelper(Run run) {
+        return run.get(Carrier.class).byAGenericHelper(run.fresh(Dock.class, 1));
+    }
+
+    @Differs({"RefusedError", "cannot reach the original"})
+    public static Object counter(Run run) {
+        return run.get(Carrier.class).byACounter(run.fresh(Dock.class, 1));
     }
 
     public static Object data(Run run) {

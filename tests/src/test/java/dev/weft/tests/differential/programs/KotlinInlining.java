@@ -71,4 +71,47 @@ public final class KotlinInlining {
     public static Object statementWithAnExtension(Run run) throws ReflectiveOperationException {
         return load(run, "statementWithAnExtension");
     }
+
+    public static Object innerLambda(Run run) throws ReflectiveOperationException {
+        return load(run, "innerLambda");
+    }
+
+    public static Object innerObject(Run run) throws ReflectiveOperationException {
+        return load(run, "innerObject");
+    }
+
+    @Differs({"RefusedError", "copy"})
+    public static Object reference(Run run) throws ReflectiveOperationException {
+        return load(run, "reference");
+    }
+
+    @Differs({"RefusedError", "copy"})
+    public static Object helper(Run run) throws ReflectiveOperationException {
+        return load(run, "helper");
+    }
+
+    @Differs({"RefusedError", "copy"})
+    public static Object extension(Run run) throws ReflectiveOperationException {
+        return load(run, "extension");
+    }
+
+    @Differs({"RefusedError", "copy"})
+    public static Object scopeFunction(Run run) throws ReflectiveOperationException {
+        return load(run, "scopeFunction");
+    }
+
+    @Differs({"RefusedError", "copy"})
+    public static Object defaultOfAnInlineMethod(Run run) throws ReflectiveOperationException {
+        return load(run, "defaultOfAnInlineMethod");
+    }
+
+    @Differs({"RefusedError", "copy"})
+    public static Object eitherObject(Run run) throws ReflectiveOperationException {
+        return load(run, "eitherObject");
+    }
+
+    @Differs({"RefusedError", "copy"})
+    public static Object field(Run run) throws ReflectiveOperationException {
+        return load(run, "field");
+    }
 }

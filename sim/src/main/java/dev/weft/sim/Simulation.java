@@ -6,6 +6,7 @@ import dev.weft.sim.check.CaughtUpBeforeServing;
 import dev.weft.sim.check.FailedThreadsOverwriteNothing;
 import dev.weft.sim.check.FailuresAreReportedInTime;
 import dev.weft.sim.check.HandlersRunAlone;
+import dev.weft.sim.check.HoldsKeepTheirWrites;
 import dev.weft.sim.check.InterruptsArePrompt;
 import dev.weft.sim.check.InterruptsRaisedOnce;
 import dev.weft.sim.check.Ledger;
@@ -90,6 +91,7 @@ final class Simulation {
                         new InterruptsRaisedOnce(timeline),
                         new InterruptsArePrompt(timeline, weather),
                         new UnreleasedWritesAreUndone(timeline),
+                        new HoldsKeepTheirWrites(timeline),
                         new NoWaitIsLost(timeline, weather),
                         new TokensRise(timeline),
                         new FailuresAreReportedInTime(timeline, weather),

@@ -53,6 +53,13 @@ class SimulationTest {
     }
 
     @Test
+    void holdsMoveAndCallChainsAreEdited() throws InterruptedException {
+        assertPasses(8, Scenario.HOLDERS_OUTLAST_A_ROLL);
+        assertPasses(10, Scenario.EDITS_MEET_CALLS);
+        assertPasses(30, Scenario.FAULTS_MEET_EDITS);
+    }
+
+    @Test
     void aLargerClusterSurvivesTheLossOfAMachine() {
         assertThat(Simulation.run(0, Scenario.MACHINE_LOSS, 100, null).violation())
                 .isNull();

@@ -111,7 +111,7 @@ final class Bodies implements Lifecycle {
         return space.moving.load(ref, state, bytes -> read(ref, bytes, bind, false));
     }
 
-    private Object read(Ref ref, byte[] state, Consumer<Object> bind, boolean mayLoadKeys) {
+    Object read(Ref ref, byte[] state, Consumer<Object> bind, boolean mayLoadKeys) {
         Identity identity = new Identity(catalog.typeOf(ref), ref);
         space.knownClasses.requireOneName(identity.type.type, objectCounts);
         Object body = blank(identity, bind);

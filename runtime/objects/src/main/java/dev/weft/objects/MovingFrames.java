@@ -9,7 +9,9 @@ import dev.weft.objects.shared.Operation;
 import dev.weft.thread.api.Moving;
 import dev.weft.thread.base.Retention;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.SavedLocals;
+import dev.weft.thread.state.ThreadSegment;
 import dev.weft.values.Values;
 import dev.weft.values.reflect.Fields;
 import dev.weft.wire.Bytes;
@@ -18,11 +20,13 @@ import dev.weft.wire.Out;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -70,11 +74,13 @@ final class MovingFrames implements Moving {
     private final Values values;
     private final FrameBytes bytes;
     private final UnwindingSites sites;
+    private final Bodies bodies;
     private final Map<Departures.Exit, byte[]> starts = new ConcurrentHashMap<>();
     private final Map<Key, Resolved> places = new ConcurrentHashMap<>();
     private final Map<Ref, Shared> expected = new ConcurrentHashMap<>();
 
-    MovingFrames(Catalog catalog, Values values, FrameBytes bytes, UnwindingSites sites) {
+    MovingFrames(Catalog catalog, Values values, FrameBytes bytes, UnwindingSites sites, Bodies bodies) {
+        this.bodies = bodies;
         this.catalog = catalog;
         this.values = values;
         this.bytes = bytes;
@@ -85,14 +91,42 @@ final class MovingFrames implements Moving {
 
     @Override
     public Packed pack(List<Frame> frames, Predicate<Frame> waits) throws Unmovable {
-        Object body = frames.getFirst().body();
+        return pack(frames.getFirst().body(), frames, waits, null, new ArrayList<>());
+    }
+
+    @Override
+    public Packed packHeld(ResidentObject held, List<Frame> frames, Predicate<Frame> waits, @Nullable Berth earlier)
+            throws Unmovable {
+        Object body = Objects.requireNonNull(held.body());
+        Identity identity = Identity.require(body);
+        // The holder would find what these have made changed, in the middle of its hold.
+        if (identity.type.callbacks.hasOnLoad()) {
+            throw new Unmovable(null, "it holds the monitor of an object that has an @OnLoad method");
+        }
+        if (identity.retention() != Retention.NOT_AT_ALL || identity.hasLent()) {
+            throw new Unmovable(null, "it holds the monitor of an object that has a transient value, or has lent one");
+        }
+        List<@Nullable Object> shared = new ArrayList<>();
+        if (earlier != null) {
+            shared.addAll(Arrays.asList(Objects.requireNonNull(((Shared) earlier).values)));
+        }
+        return pack(body, frames, waits, Objects.requireNonNull(held.holder()), shared);
+    }
+
+    /** @param shared those values that must go with the state in any case. It is added to */
+    private Packed pack(
+            Object body,
+            List<Frame> frames,
+            Predicate<Frame> waits,
+            @Nullable ThreadSegment holder,
+            List<@Nullable Object> shared)
+            throws Unmovable {
         boolean hasTransients = Identity.require(body).retention() != Retention.NOT_AT_ALL;
         IdentityHashMap<Object, Field> byValue = fieldsByValue(body);
-        Aliases aliases = new Aliases(values, body, waits);
+        Aliases aliases = new Aliases(values, body, frame -> frame.segment == holder || waits.test(frame));
         List<Variables> all = new ArrayList<>();
         List<PackedFrame> packed = new ArrayList<>();
-        List<Object> shared = new ArrayList<>();
-        Frame current = frames.getFirst();
+        Frame current = null;
         try {
             for (Frame frame : frames) {
                 current = frame;
@@ -107,7 +141,8 @@ final class MovingFrames implements Moving {
                 }
                 packed.add(pack(current, all.get(i), aliases.shares(current) ? shared.size() : 0));
             }
-            if (shared.isEmpty()) {
+            current = holder == null ? current : null;
+            if (shared.isEmpty() && holder == null) {
                 return new Packed(packed, Bytes.NONE);
             }
             Out out = new Out().bytes(aliases.state().bytes());
@@ -227,6 +262,20 @@ final class MovingFrames implements Moving {
             berth.failure = e.toString();
         }
         return body;
+    }
+
+    @Override
+    public Held landHeld(Ref object, byte[] shared, Consumer<Object> bind) {
+        Shared berth = new Shared(object, Bytes.NONE);
+        In in = new In(shared);
+        byte[] state = in.bytes();
+        Object body = bodies.read(object, state, bind, true);
+        Identity identity = Identity.require(body);
+        if (identity.type.callbacks.hasOnLoad()) {
+            throw new IllegalStateException("its class now has an @OnLoad method");
+        }
+        berth.values = values.sequels().read(in, Objects.requireNonNull(identity.maybeTable(state)));
+        return new Held(body, berth);
     }
 
     @Override

@@ -8,6 +8,7 @@ import dev.weft.thread.fencing.Failovers;
 import dev.weft.thread.fencing.Fencing;
 import dev.weft.thread.interrupt.Interrupts;
 import dev.weft.thread.lifecycle.Joins;
+import dev.weft.thread.move.Moves;
 import dev.weft.thread.records.MemberRecords;
 import dev.weft.thread.resident.BackupExports;
 import dev.weft.thread.resident.Loans;
@@ -28,6 +29,7 @@ record MemberEvents(
         Fencing fencing,
         Failovers failovers,
         Submissions submissions,
+        Moves moves,
         Ticks ticks) {
 
     void viewChanged(View before, View now) {
@@ -39,6 +41,7 @@ record MemberEvents(
         failovers.viewChanged(before.shards(), now.shards());
         fencing.viewChanged(now);
         loans.viewChanged();
+        moves.viewChanged();
         exports.viewChanged();
         joins.viewChanged();
         submissions.viewChanged(before, now);

@@ -71,6 +71,7 @@ public final class FailuresAreReportedInTime implements Observer {
 
     private void struck(Weather.Storm storm) {
         frames.values().removeIf(place -> !place.stack().process.isAlive());
+        frames.entrySet().removeIf(frame -> frame.getKey().hasGoneToKeeperFrom(frame.getValue()));
         frames.forEach((step, place) -> {
             if (storm.fault.silences() && storm.hosts.contains(place.host())) {
                 ErrorDeadline.start(

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 
 /** The thread runtime's links, whose messages can be made to queue as they do on a member that has too much to do. */
 public final class SlowLinks implements Links {
@@ -26,6 +27,8 @@ public final class SlowLinks implements Links {
     /** The incarnation whose messages queue, or 0. */
     private long holding;
 
+    private BiConsumer<Long, Writable> onSend = (_, _) -> {};
+
     /** Copies of interrupts that this process has sent. */
     public int interruptsSent;
 
@@ -33,6 +36,11 @@ public final class SlowLinks implements Links {
         this.links = links;
         this.process = process;
         this.membership = membership;
+    }
+
+    /** The listener is given each message that leaves, with its receiver. */
+    public void onSend(BiConsumer<Long, Writable> listener) {
+        onSend = listener;
     }
 
     /** It ends with the incarnation. Returns what lets the messages through again. */
@@ -77,7 +85,9 @@ public final class SlowLinks implements Links {
 
     @Override
     public void send(long to, Lane lane, Writable message) {
-        interruptsSent += (message instanceof Follow follow ? follow.inner() : message) instanceof Interrupt ? 1 : 0;
+        Writable inner = message instanceof Follow follow ? follow.inner() : message;
+        interruptsSent += inner instanceof Interrupt ? 1 : 0;
+        onSend.accept(to, inner);
         links.send(to, lane, message);
     }
 

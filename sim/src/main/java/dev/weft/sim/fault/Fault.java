@@ -44,6 +44,10 @@ public enum Fault {
     CONTROLLER_DISK(3),
     /** An operator drains a node, and takes that back. */
     DRAIN(3),
+    /** An operator drains a node, and restarts it once no thread needs it. */
+    ROLL(4),
+    /** A member fails one thread. */
+    GIVE_UP(0),
     /** A member keeps its lease and its links, but does not get round to the messages of threads. */
     BACKLOG(0);
 

@@ -36,6 +36,7 @@ public final class Faults {
     private final Weather weather;
     private final Workload workload;
     final Operator operator;
+    final Rolls rolls;
     private final Map<MemberHost, MemoryDisk> oldDisks = new HashMap<>();
     private final Map<ControllerHost, Runnable> oldControllerDisks = new HashMap<>();
     private boolean nodeDiskLost;
@@ -51,6 +52,7 @@ public final class Faults {
         this.weather = weather;
         this.workload = workload;
         this.operator = new Operator(cluster);
+        this.rolls = new Rolls(cluster, workload, operator);
     }
 
     /** Plans several faults. Each comes at once, during the recovery from the last, or well after it. */
@@ -60,7 +62,8 @@ public final class Faults {
         for (int left = timeline.random.nextInt(3, 7); left > 0; left--) {
             Fault fault = Fault.draw(timeline);
             long nanos = fault == Fault.BLIPS ? 2 * duration() : duration();
-            plan(fault, at, nanos, () -> choose(fault, nanos));
+            long lasts = fault == Fault.ROLL ? nanos + 4 * Timeline.SECOND : nanos;
+            plan(fault, at, lasts, () -> choose(fault, nanos));
             at += timeline.between(0, timeline.any(List.of(20L, 500L, 3_500L, 3_500L, 9_000L)) * Timeline.MILLI);
         }
     }
@@ -69,6 +72,11 @@ public final class Faults {
     void strike(Fault fault, List<? extends Host> hosts, long nanos, Supplier<Runnable> start) {
         pending++;
         strike(fault, nanos, () -> new Strike(hosts, false, start));
+    }
+
+    void cutPower(Machine machine, long nanos) {
+        pending++;
+        strike(Fault.MACHINE, nanos, () -> powerCut(List.of(machine)));
     }
 
     void planPowerCut(Machine machine, long delayNanos, long nanos) {
@@ -167,8 +175,9 @@ public final class Faults {
                 new Strike(List.of(node), false, () -> kill(List.of(node), () -> loseDisk(fault, node)));
             case CONTROLLER_MAJORITY -> controllerMajority();
             case CONTROLLER_DISK -> controllerDisk(anyController());
-            case BACKLOG -> throw new IllegalArgumentException("only a script has " + fault);
+            case BACKLOG, GIVE_UP -> throw new IllegalArgumentException("only a script has " + fault);
             case DRAIN -> new Strike(List.of(), true, () -> operator.drain(node));
+            case ROLL -> new Strike(List.of(node), true, () -> rolls.begin(node, () -> {})::end);
         };
     }
 

@@ -70,6 +70,10 @@ public final class Scripts {
         return new MoveScripts(cluster, faults, workload, this);
     }
 
+    public HoldScripts holds() {
+        return new HoldScripts(cluster, faults, workload, this);
+    }
+
     public ZoneScripts zones() {
         return new ZoneScripts(cluster, faults, workload, this);
     }

@@ -4,6 +4,7 @@ import dev.weft.model.Ref;
 import dev.weft.sim.cluster.Stack;
 import dev.weft.thread.api.Moving;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.SavedLocals;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
@@ -11,6 +12,7 @@ import dev.weft.wire.Out;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,18 @@ final class FakeMoving implements Moving {
         return new Packed(packed, Bytes.NONE);
     }
 
+    @Override
+    public Packed packHeld(ResidentObject held, List<Frame> frames, Predicate<Frame> waits, @Nullable Berth earlier)
+            throws Unmovable {
+        workload.timeline.trace(() -> held.ref + " is packed with its hold on " + stack);
+        return new Packed(pack(frames, waits).frames(), ((Body) Objects.requireNonNull(held.body())).toBytes());
+    }
+
+    @Override
+    public Held landHeld(Ref object, byte[] shared, Consumer<Object> bind) {
+        return new Held(FakeApplication.bodyOf(object, shared), () -> {});
+    }
+
     private PackedFrame pack(Frame frame, boolean waits) throws Unmovable {
         Step own = (Step) Objects.requireNonNull(frame.code());
         Out out = new Out().varint(own.plan.id).varint(own.id).varint(version()).i64(frame.path());
@@ -55,6 +69,7 @@ final class FakeMoving implements Moving {
         Step at = own;
         for (SavedLocals locals = frame.savedLocals(); locals != null; locals = locals.next()) {
             out.varint(locals.site());
+            at.packedIn = frame;
             at = at.children.get(locals.site());
             if (at.kind == Step.Kind.BLOCK && at.object != own.object) {
                 throw new Unmovable(frame, "it is in a block on another object");

@@ -4,9 +4,12 @@ import dev.weft.inspect.MethodName;
 import dev.weft.model.Ref;
 import dev.weft.sim.cluster.Stack;
 import dev.weft.thread.api.Tails;
+import dev.weft.thread.head.Journey;
+import dev.weft.thread.message.Tail;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -56,6 +59,7 @@ final class FakeTails implements Tails {
                     workload.timeline.fail("Travel", "the rest of " + step + " runs out of turn");
                 }
                 if (in.varint() != versionOf(segment.member())
+                        && !wasKept(segment, frame)
                         && (FakeMoving.isEdited(step) || !step.plan.hasBeenPacked)) {
                     workload.timeline.fail("Travel", "the rest of " + step + " runs on another version, on " + stack);
                 }
@@ -68,6 +72,13 @@ final class FakeTails implements Tails {
                 return reply;
             }
         };
+    }
+
+    /** Whether the tail has come from a keeper. The node that had accepted it may have been replaced since, and the product then fails its thread. */
+    private static boolean wasKept(ThreadSegment segment, byte[] frame) {
+        Journey journey = segment.journey();
+        return journey == null
+                || Tail.readAll(journey.tails()).stream().noneMatch(tail -> Arrays.equals(tail.frame(), frame));
     }
 
     @Override

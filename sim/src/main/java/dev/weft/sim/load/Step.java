@@ -1,5 +1,6 @@
 package dev.weft.sim.load;
 
+import dev.weft.thread.state.Frame;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,10 @@ public final class Step {
 
     boolean isFinished;
 
+    /** The frame that it was in when that was last packed. */
+    @Nullable
+    Frame packedIn;
+
     /** On a hold: its writes that are not yet released. */
     final List<Write> writes = new ArrayList<>();
 
@@ -86,6 +91,22 @@ public final class Step {
         if (parent != null) {
             parent.children.add(this);
         }
+    }
+
+    /** For a hold: the last of its writes, if it has not released that. */
+    public @Nullable Write lastUnreleased() {
+        return writes.stream()
+                .filter(write -> !write.released)
+                .reduce((_, last) -> last)
+                .orElse(null);
+    }
+
+    /** Whether its frame has become a stub, and has been handed from that member to a keeper. */
+    public boolean hasGoneToKeeperFrom(Place place) {
+        return packedIn != null
+                && packedIn.segment.member() == place.incarnation()
+                && packedIn.hasLeft()
+                && !packedIn.segment.hasHead();
     }
 
     public boolean locks() {

@@ -12,8 +12,10 @@ import dev.weft.thread.api.Application;
 import dev.weft.thread.state.Outcome;
 import dev.weft.timers.WakeUpKey;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,7 @@ public final class Workload {
     private final List<Plan> ending = new ArrayList<>();
 
     private List<MemberHost> origins = List.of();
+    private final Set<MemberHost> keptOff = new HashSet<>();
     private boolean flowing;
     private boolean hasLargeWrites;
     private LongConsumer otherBursts = _ -> {};
@@ -85,6 +88,11 @@ public final class Workload {
 
     public void stop() {
         flowing = false;
+    }
+
+    /** While it is set, no plan begins on that member, as on a server that its balancer has taken out. */
+    public void keepOff(MemberHost member, boolean isOff) {
+        var _ = isOff ? keptOff.add(member) : keptOff.remove(member);
     }
 
     /** Comes before any plan has run. */
@@ -539,7 +547,7 @@ public final class Workload {
 
     void launch(Plan plan, MemberHost origin) {
         Stack stack = origin.stack();
-        if (stack == null || !stack.process.isRunning()) {
+        if (stack == null || !stack.process.isRunning() || keptOff.contains(origin)) {
             return;
         }
         plan.origin = new Place(stack, stack.membership.self());

@@ -2,7 +2,9 @@ package dev.weft.thread.api;
 
 import dev.weft.model.Ref;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.ResidentObject;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,17 @@ public interface Moving {
         @Override
         public Packed pack(List<Frame> frames, Predicate<Frame> waits) throws Unmovable {
             throw new Unmovable(frames.getFirst(), "this application's frames do not move");
+        }
+
+        @Override
+        public Packed packHeld(ResidentObject held, List<Frame> frames, Predicate<Frame> waits, @Nullable Berth earlier)
+                throws Unmovable {
+            throw new Unmovable(null, "this application's holds do not move");
+        }
+
+        @Override
+        public Held landHeld(Ref object, byte[] shared, Consumer<Object> bind) {
+            throw new IllegalStateException("this application's holds do not move");
         }
 
         @Override
@@ -40,9 +53,10 @@ public interface Moving {
     final class Unmovable extends Exception {
         private static final long serialVersionUID = 1;
 
-        public final transient Frame frame;
+        /** Null if it is the hold that must stay. */
+        public final transient @Nullable Frame frame;
 
-        public Unmovable(Frame frame, String why) {
+        public Unmovable(@Nullable Frame frame, String why) {
             super(why, null, false, false);
             this.frame = frame;
         }
@@ -68,6 +82,20 @@ public interface Moving {
      * @param waits whether a frame waits on that object. Each other must be in a call
      */
     Packed pack(List<Frame> frames, Predicate<Frame> waits) throws Unmovable;
+
+    /** A body with the changes of a hold that has not ended, and the values that lead into it. */
+    record Held(Object body, Berth berth) {}
+
+    /**
+     * As {@link #pack}, for an object whose monitor is held. The shared values always have the state, as the hold has left it so far.
+     *
+     * @param earlier what the hold has come here with. Stubs that are elsewhere still need its values
+     */
+    Packed packHeld(ResidentObject held, List<Frame> frames, Predicate<Frame> waits, @Nullable Berth earlier)
+            throws Unmovable;
+
+    /** Loads what {@link #packHeld} has given, or throws. It runs no hook. {@code bind} is given the body before it is filled. */
+    Held landHeld(Ref object, byte[] shared, Consumer<Object> bind);
 
     /** Names the code at which a packed frame or a tail stands. It loads no class, so it may run under the lock. */
     long placeOf(byte[] frame);

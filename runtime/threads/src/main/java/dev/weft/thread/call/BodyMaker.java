@@ -1,6 +1,7 @@
 package dev.weft.thread.call;
 
 import dev.weft.RefusedError;
+import dev.weft.model.Ref;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.jvm.OutOfMemory;
@@ -16,6 +17,8 @@ import dev.weft.thread.state.Transaction;
 import java.util.Arrays;
 import java.util.ConcurrentModificationException;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Gives an object its body, loaded or constructed, on the thread that has become its maker. */
@@ -79,6 +82,17 @@ public final class BodyMaker {
         }
     }
 
+    /** Runs a load whose body belongs to no resident object yet. The function is given what takes the body before that is filled. */
+    public <T> T loadApart(ThreadSegment segment, Ref ref, Function<Consumer<Object>, T> load) {
+        ResidentObject apart = new ResidentObject(ref, 0, 0, null);
+        segment.setLoading(apart, true);
+        try {
+            return load.apply(apart::setBody);
+        } finally {
+            segment.setLoading(null, false);
+        }
+    }
+
     void make(ThreadSegment segment, ResidentObject resident) {
         Object body = null;
         try {
@@ -101,7 +115,7 @@ public final class BodyMaker {
     }
 
     /** Under the lock, before the making ends. A thread that was let in might be ending the body's plainness unseen. */
-    void finish(ResidentObject resident, Object body) {
+    public void finish(ResidentObject resident, Object body) {
         resident.setBody(body);
         if (!resident.entrants().hasLetIn()
                 && resident.frames.first() == null

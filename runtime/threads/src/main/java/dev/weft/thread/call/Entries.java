@@ -26,6 +26,15 @@ public final class Entries {
         private static final long serialVersionUID = 1;
     }
 
+    /** The object has gone home with its holder while the thread queued. Nothing has been done, and the operation must find it again. */
+    static final class Gone extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        Gone() {
+            super(null, null, false, false);
+        }
+    }
+
     /**
      * What an entry needs next. A constructor or a hook may take the monitor. So the body comes first while the monitor is
      * free, and while it is held, making the body is left to its holder.
@@ -105,6 +114,9 @@ public final class Entries {
                 stage = locks ? Stage.MONITOR : Stage.FRAME;
             }
             if (stage == Stage.MONITOR) {
+                if (resident.loan().hasLeft()) {
+                    throw new Gone();
+                }
                 if (!monitors.hold(segment, resident)) {
                     return false;
                 }

@@ -113,6 +113,9 @@ public final class Invocations {
                 return Objects.requireNonNull(call.reply);
             }
             call.thrown = null;
+            if (thrown instanceof Entries.Gone) {
+                return call.startAgain();
+            }
             return thrown instanceof Entries.Absent ? Reply.DONE : Reply.done(failure(call.segment, thrown));
         } finally {
             frames.finish(call);

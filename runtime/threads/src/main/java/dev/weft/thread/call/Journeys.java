@@ -8,14 +8,12 @@ import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.call.IncomingCalls.Incoming;
 import dev.weft.thread.head.Journey;
-import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.message.Tail;
 import dev.weft.thread.message.Travel;
 import dev.weft.thread.metrics.Meters;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ThreadSegment;
-import dev.weft.thread.transaction.Performer;
 import dev.weft.wire.Bytes;
 import java.util.List;
 import java.util.Objects;
@@ -38,21 +36,13 @@ public final class Journeys {
     private final HeadMoves heads;
     private final Settling settling;
     private final Meters meters;
-    private final Performer ordinaryCalls;
 
-    public Journeys(
-            LocalMember local,
-            Application app,
-            HeadMoves heads,
-            Settling settling,
-            Meters meters,
-            Performer ordinaryCalls) {
+    public Journeys(LocalMember local, Application app, HeadMoves heads, Settling settling, Meters meters) {
         this.local = local;
         this.app = app;
         this.heads = heads;
         this.settling = settling;
         this.meters = meters;
-        this.ordinaryCalls = ordinaryCalls;
     }
 
     /** For the thread of the call's frame. */
@@ -149,14 +139,15 @@ public final class Journeys {
 
     /** Sends the head on with the call, straight after {@link HeadMoves#mayLeave} has said so. */
     void goOn(Incoming call, Journey journey) {
-        heads.forward(call, journey.hop, travelOf(journey));
+        call.segment.dropOwnEntries();
+        heads.forward(call, journey.hop, travelOf(journey, call.callerNow()));
     }
 
     /** What the call takes along if it leaves now. */
-    Travel travelOf(Journey journey) {
+    Travel travelOf(Journey journey, long base) {
         long now = local.loop.heldNanos();
         return new Travel(
-                journey.base,
+                base,
                 journey.baseDepth,
                 journey.tails(),
                 Math.max(0, now - journey.beganNanos),
@@ -169,21 +160,11 @@ public final class Journeys {
         segment.setJourney(journey.outer);
     }
 
-    /** Makes the call from here, as any other, while its tails wait on the Java stack. */
-    Reply callAndStay(Incoming call) {
-        Frame below = call.segment.coverFrame();
-        try {
-            return ordinaryCalls.perform(call.segment, Op.INVOKE, call.ref, call.takePayload());
-        } finally {
-            ThreadSegment.uncover(below);
-        }
-    }
-
     /** Gives the reply to the innermost tail, that one's to the next, and so on. Returns what the base is to get. */
     Reply finishTails(ThreadSegment segment, Journey journey, Reply reply) {
         Frame below = segment.coverFrame();
         try {
-            Tails.Ending ending = app.invoking().tails().answer(segment, outcomeOf(reply));
+            Tails.Ending ending = app.invoking().tails().answer(segment, outcomeOf(app, reply));
             List<Tail> tails = Tail.readAll(journey.tails());
             MethodName[] methods = new MethodName[tails.size()];
             long[] nanos = new long[methods.length + 1];
@@ -207,7 +188,7 @@ public final class Journeys {
     }
 
     /** What {@link Calls} would have thrown in the frame becomes an exception of the callee's. */
-    private byte[] outcomeOf(Reply reply) {
+    static byte[] outcomeOf(Application app, Reply reply) {
         return switch (reply.kind()) {
             case REFUSED -> app.invoking().failure(new RefusedError(reply.text()));
             case CANCELLED -> app.invoking().failure(new CancellationException(reply.text()));

@@ -149,9 +149,14 @@ public final class LargeTransfers {
         return value;
     }
 
+    static boolean mayGoAhead(Reply reply) {
+        return reply.payload().length >= SIZEABLE_BYTES;
+    }
+
+    /** For a reply that {@link #mayGoAhead}. */
     Reply sendAhead(Route call, long to, Reply reply) {
         int size = reply.payload().length;
-        if (size < SIZEABLE_BYTES || call.op != Op.INVOKE) {
+        if (call.op != Op.INVOKE) {
             return reply;
         }
         boolean large = size > LARGEST_WHOLE_BYTES;

@@ -4,6 +4,7 @@ import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.monitor.Monitors;
 import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.SegmentEdits;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.wire.In;
 
@@ -23,10 +24,22 @@ public final class MonitorOps {
 
     public void register(Operations operations) {
         operations.onObject(Op.ENTER, (route, resident, _) -> {
-            entries.lock(route.segment, resident);
+            try {
+                entries.lock(route.segment, resident);
+            } catch (Entries.Gone _) {
+                return route.startAgain();
+            }
+            if (route instanceof IncomingCalls.Incoming) {
+                try (var _ = route.segment.loop().lock()) {
+                    SegmentEdits.of(route.segment).holdForOthers(resident, null);
+                }
+            }
             return Reply.DONE;
         });
         operations.onObject(Op.EXIT, (route, resident, _) -> {
+            try (var _ = route.segment.loop().lock()) {
+                route.segment.edits().stopHoldingForOthers(resident);
+            }
             monitors.exit(route.segment, resident);
             return Reply.DONE;
         });

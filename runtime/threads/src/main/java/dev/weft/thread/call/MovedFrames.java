@@ -4,6 +4,7 @@ import dev.weft.ThreadFailedError;
 import dev.weft.thread.call.Resumption.Awaited;
 import dev.weft.thread.call.Resumption.Outcome;
 import dev.weft.thread.call.Resumption.Waiting;
+import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.message.Tail;
 import dev.weft.thread.monitor.Monitors;
@@ -36,6 +37,19 @@ public final class MovedFrames {
     /** Whether the unwound frame's method is synchronized, and has taken the monitor itself. */
     public static boolean ownsHold(Frame frame) {
         return ((Route) frame.operation()).holds;
+    }
+
+    /** Whether the segment, which queues for the object's monitor, does so to begin a plain call or block. That can start again elsewhere. */
+    public static boolean canStartAgain(ThreadSegment segment, ResidentObject resident) {
+        Object latest = segment.pendingCall() instanceof Route own && own.resident == resident && own.frame == null
+                ? own
+                : segment.resultGate();
+        return latest instanceof Route route
+                && route.resident == resident
+                && route.frame == null
+                && (route.op == Op.INVOKE || route.op == Op.ENTER)
+                && !(route instanceof IncomingCalls.Incoming call && call.journey != null && call.attached != null)
+                && segment.transaction() == null;
     }
 
     /** The tails that wait here for the unwound frame's result. */
@@ -85,7 +99,9 @@ public final class MovedFrames {
         try {
             frames.finish(call);
             if (awaited != null) {
-                call.goOnAs(new Resumption(stub.frame(), ownsHold, awaited).toBytes(), stub.tailsAcceptedBy());
+                int holds = awaited instanceof Outcome ? stub.blocks() + (ownsHold ? 1 : 0) : 0;
+                call.handOver(holds);
+                call.goOnAs(new Resumption(stub.frame(), ownsHold, holds, awaited).toBytes(), stub.tailsAcceptedBy());
             }
         } catch (ThreadFailedError e) {
             call.thrown = e;

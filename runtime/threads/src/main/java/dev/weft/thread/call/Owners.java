@@ -110,9 +110,14 @@ public final class Owners {
             if (holder != 0 && holder != local.self) {
                 return holder;
             }
+            // The hold may have just come. Until all know, a dead thread's handlers would ask its last owner whether it
+            // waits.
+            if (holder != 0 && route.segment.edits().editors() != null) {
+                return 0;
+            }
             ResidentObject found = residents.get(shard, ref);
             if (found != null && !(found.isDiscarded() && residents.leaveBehind(found))) {
-                return found.isDiscarded() || found.isInDoubt() || (holder == 0 && givesWay(route, found))
+                return found.isDiscarded() || found.isInDoubt() || givesWay(route, found, holder != 0)
                         ? 0
                         : use(route, found);
             }
@@ -144,13 +149,15 @@ public final class Owners {
     }
 
     /** Whether the thread waits for a borrowed object to go home. A waiter may need a newcomer to wake it, so a drain's gate is open to that. */
-    private boolean givesWay(Route route, ResidentObject found) {
+    private boolean givesWay(Route route, ResidentObject found, boolean holds) {
         if (!found.loan().isBorrowed()) {
             return false;
         }
-        boolean atGate = !found.hasWaiters() && !Resumption.isOne(route.payload) && isGateClosed(route);
+        boolean atGate = !holds && !found.hasWaiters() && !Resumption.isOne(route.payload) && isGateClosed(route);
         route.segment.setAtGate(atGate);
-        boolean givesWay = atGate || (found.loan().isClosed() && !mustGetOut(route.segment, found));
+        boolean givesWay = atGate
+                || found.loan().isPacking()
+                || (found.loan().isClosed() && !holds && !mustGetOut(route.segment, found));
         if (givesWay) {
             ResidentLoan.markAwaited(found);
         }

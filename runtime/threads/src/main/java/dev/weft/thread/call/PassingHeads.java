@@ -166,7 +166,7 @@ public final class PassingHeads {
         }
         if (owner != local.self && owner != 0 && journeys.canFinishOn(owner) && heads.mayLeave(head, owner)) {
             leave(head);
-            heads.forward(head, owner, journeys.travelOf(journey));
+            heads.forward(head, owner, journeys.travelOf(journey, journey.base));
         } else {
             giveUp(head);
         }

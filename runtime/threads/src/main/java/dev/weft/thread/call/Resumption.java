@@ -10,9 +10,10 @@ import dev.weft.wire.Out;
  * call does, and its reply is the method's.
  *
  * @param ownsHold whether the method is synchronized, so that its end leaves the monitor
+ * @param holds how many entries on top of the call chain are the frame's, since its hold has moved with its object
  */
 @SuppressWarnings("ArrayRecordComponent") // never compared
-public record Resumption(byte[] frame, boolean ownsHold, Awaited awaited) {
+public record Resumption(byte[] frame, boolean ownsHold, int holds, Awaited awaited) {
     /** It stands where other requests have the hash of a method's name. */
     private static final long ID = 0x5E5B_17A9_C3D2_6F84L;
 
@@ -32,6 +33,10 @@ public record Resumption(byte[] frame, boolean ownsHold, Awaited awaited) {
      */
     public record Waiting(int term, int ticket, int holds, long nanos) implements Awaited {}
 
+    /** There is no frame, but the {@link dev.weft.thread.message.Travel} of tails that a keeper has had. Their call has ended with this reply. */
+    @SuppressWarnings("ArrayRecordComponent") // never compared
+    public record ForTails(byte[] reply) implements Awaited {}
+
     public static boolean isOne(byte[] request) {
         return request.length > Long.BYTES && Bytes.i64(request, 0) == ID;
     }
@@ -42,20 +47,24 @@ public record Resumption(byte[] frame, boolean ownsHold, Awaited awaited) {
         return new Resumption(
                 in.bytes(),
                 in.bool(),
-                in.bool()
-                        ? new Waiting(in.count(), in.count(), in.count(), in.varint())
-                        : new Outcome(Ref.read(in), in.bytes()));
+                in.count(),
+                switch (in.u8()) {
+                    case 0 -> new Outcome(Ref.read(in), in.bytes());
+                    case 1 -> new Waiting(in.count(), in.count(), in.count(), in.varint());
+                    default -> new ForTails(in.bytes());
+                });
     }
 
     public byte[] toBytes() {
-        Out out = new Out().i64(ID).bytes(frame).bool(ownsHold).bool(awaited instanceof Waiting);
+        Out out = new Out().i64(ID).bytes(frame).bool(ownsHold).varint(holds);
         switch (awaited) {
             case Waiting(int term, int ticket, int holds, long nanos) ->
-                out.varint(term).varint(ticket).varint(holds).varint(nanos);
+                out.u8(1).varint(term).varint(ticket).varint(holds).varint(nanos);
             case Outcome(Ref callee, byte[] reply) -> {
-                callee.write(out);
+                callee.write(out.u8(0));
                 out.bytes(reply);
             }
+            case ForTails(byte[] reply) -> out.u8(2).bytes(reply);
         }
         return out.toBytes();
     }

@@ -2,17 +2,23 @@ package dev.weft.thread.call;
 
 import dev.weft.model.Ref;
 import dev.weft.thread.api.Application;
+import dev.weft.thread.api.Moving;
+import dev.weft.thread.call.Resumption.ForTails;
 import dev.weft.thread.call.Resumption.Outcome;
 import dev.weft.thread.call.Resumption.Waiting;
+import dev.weft.thread.head.Journey;
 import dev.weft.thread.jvm.OutOfMemory;
+import dev.weft.thread.message.CallChain;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
+import dev.weft.thread.message.Travel;
 import dev.weft.thread.monitor.Landing;
 import dev.weft.thread.monitor.Monitors;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
+import dev.weft.wire.In;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -29,6 +35,7 @@ public final class Resumptions {
     private final Entries entries;
     private final Invocations invocations;
     private final Calls calls;
+    private final Journeys journeys;
 
     /** Guarded by the loop lock. */
     private final Map<Ref, Landing> landings = new HashMap<>();
@@ -39,7 +46,9 @@ public final class Resumptions {
             Monitors monitors,
             Entries entries,
             Invocations invocations,
-            Calls calls) {
+            Calls calls,
+            Journeys journeys) {
+        this.journeys = journeys;
         this.app = app;
         this.residents = residents;
         this.monitors = monitors;
@@ -60,15 +69,31 @@ public final class Resumptions {
     /** As {@link Invocations#invoke}. Part of the method has run, so no error may say that the call had no effect: the thread fails instead. */
     Reply run(Route call) {
         try {
-            prepare(call, Resumption.read(call.takePayload()));
+            Resumption request = Resumption.read(call.takePayload());
+            if (request.awaited() instanceof ForTails(byte[] reply)) {
+                call.reply = finishTails(call.segment, request.frame(), reply);
+            } else {
+                prepare(call, request);
+            }
         } catch (Throwable e) {
             OutOfMemory.inRuntime(e);
             fail(call, e);
             call.thrown = e;
+        }
+        if (call.thrown != null || call.reply != null) {
             return invocations.leave(call);
         }
         Objects.requireNonNull(call.frame).beginRewinding();
         return invocations.run(call);
+    }
+
+    /** They need no object. Its owner is only a node that has been asked whether it has their code. */
+    private Reply finishTails(ThreadSegment segment, byte[] travel, byte[] reply) {
+        Journey journey;
+        try (var _ = segment.loop().lock()) {
+            journey = journeys.brought(Travel.read(new In(travel)), 0);
+        }
+        return journeys.finishTails(segment, journey, Reply.done(reply));
     }
 
     static void fail(Route call, Throwable thrown) {
@@ -89,7 +114,13 @@ public final class Resumptions {
         open.canUnwind = call.canUnwind;
         try {
             Landing landing = request.awaited() instanceof Waiting waiting ? landingOf(frame, waiting) : null;
-            app.invoking().moving().unpack(frame, request.frame(), callee, landing == null ? null : landing.berth);
+            app.invoking()
+                    .moving()
+                    .unpack(
+                            frame,
+                            request.frame(),
+                            callee,
+                            landing == null ? takeHold(frame, request.holds()) : landing.berth);
             switch (request.awaited()) {
                 case Waiting waiting -> segment.await(() -> rejoin(open, frame.resident, waiting, landing));
                 case Outcome outcome -> {
@@ -97,6 +128,7 @@ public final class Resumptions {
                     open.standHere();
                     open.reply = Reply.done(outcome.reply());
                 }
+                case ForTails _ -> throw new IllegalArgumentException("tails have no frame");
             }
         } catch (Throwable e) {
             frame.skipRewinding();
@@ -119,6 +151,19 @@ public final class Resumptions {
             return frame;
         } finally {
             call.frame = existing.frame;
+        }
+    }
+
+    /** If the frame has made the hold's first entry, that is this member's to end from now on. Gives what the hold has moved here with. */
+    private static Moving.@Nullable Berth takeHold(Frame frame, int holds) {
+        ThreadSegment segment = frame.segment;
+        try (var _ = segment.loop().lock()) {
+            Object berth = segment.edits().berthIn(frame.resident);
+            CallChain chain = segment.callChain();
+            if (holds > 0 && chain.indexOfHold(segment.monitorName(frame.resident)) == chain.size() - holds) {
+                segment.edits().stopHoldingForOthers(frame.resident);
+            }
+            return (Moving.Berth) berth;
         }
     }
 

@@ -10,7 +10,6 @@ import dev.weft.thread.monitor.Monitors;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,8 +102,9 @@ class Route extends PendingCall {
 
     /** As {@link #unwinds}, for a call or a wait of the innermost frame, which may unwind though its thread stays. */
     final boolean unwindsFrame() {
+        Frame caller = segment.runningFrame();
         return canUnwind
-                && !Objects.requireNonNull(segment.frame()).keepsStackForThread()
+                && (caller == null || !caller.keepsStackForThread())
                 && segment.locks().held() <= 0
                 && !ThreadLocals.areInUse();
     }
@@ -117,10 +117,24 @@ class Route extends PendingCall {
     void goOnAs(byte[] request, long tailsAcceptedBy) {
         payload = request;
         frame = null;
+        searchAnew();
+    }
+
+    /** The time so far was spent with the object, and does not count as searching. */
+    final void searchAnew() {
         delayed = false;
         hasLooked = false;
         idleMillis = (segment.loop().nanoTime() - sinceNanos) / Limits.MILLI;
     }
+
+    /** Its object has gone home before it got in. Returns what stands for its reply. */
+    Reply startAgain() {
+        goOnAs(payload, 0);
+        return Reply.LEFT;
+    }
+
+    /** So many entries on top of the call chain belong to the frame that its next request resumes. */
+    void handOver(int entries) {}
 
     /** Whether a redirection brings the request back, so that its caller need not keep it for as long as the call lasts. */
     final boolean isEchoed() {

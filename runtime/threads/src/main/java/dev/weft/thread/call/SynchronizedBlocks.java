@@ -43,11 +43,11 @@ public final class SynchronizedBlocks {
         if (segment.transaction() != null && keep(segment, ref)) {
             return;
         }
-        long holder = segment.holdingMember(ref);
-        if (holder != 0) {
+        if (segment.holdingMember(ref) != 0) {
             try (var _ = loop.lock()) {
                 segment.checkAlive();
-                segment.callChain().push(holder, segment.monitorName(ref));
+                segment.callChain()
+                        .push(segment.holdingMember(ref), segment.monitorName(ref)); // the hold may have moved
                 return;
             }
         }

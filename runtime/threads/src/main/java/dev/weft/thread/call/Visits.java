@@ -117,7 +117,11 @@ public final class Visits {
     private boolean work(ThreadSegment segment) {
         Route unwound = unwoundCall(segment);
         boolean goesOn = unwound != null && (unwound.isHere() || hasEnded(unwound));
-        return goesOn ? rewind(segment) : incoming.serve(segment, true);
+        if (!goesOn) {
+            return incoming.serve(segment, true);
+        }
+        IncomingCalls.Incoming stays = ((Calls.Outgoing) Objects.requireNonNull(unwound)).root().edits.inPlaceOf;
+        return stays == null ? rewind(segment) : incoming.resumeStay(stays);
     }
 
     /** Runs the rest of the innermost frame. Its caller is the frame below it, or another member. */
@@ -146,13 +150,12 @@ public final class Visits {
 
     /** False if the calling thread has given the segment up instead. */
     private static boolean awaitWork(ThreadSegment segment) {
-        Route unwound = unwoundCall(segment);
-        if (unwound == null) {
-            segment.await(() -> segment.incomingCall() != null); // it holds a lock between two calls
+        if (unwoundCall(segment) == null && segment.locks().held() > 0) {
+            segment.await(() -> segment.incomingCall() != null); // it holds that between two calls
             return true;
         }
         Thread own = Thread.currentThread();
-        while (!segment.attemptBlocked(() -> hasWorkOrLeaves(segment, unwound))) {
+        while (!segment.attemptBlocked(() -> hasWorkOrLeaves(segment))) {
             if (segment.thread() != own) {
                 return false;
             }
@@ -161,7 +164,14 @@ public final class Visits {
         return true;
     }
 
-    private static boolean hasWorkOrLeaves(ThreadSegment segment, Route unwound) {
+    private static boolean hasWorkOrLeaves(ThreadSegment segment) {
+        Route unwound = unwoundCall(segment);
+        if (unwound == null) { // its frames have gone to their keeper, unless a call has just come
+            if (segment.incomingCall() == null) {
+                segment.detachThread();
+            }
+            return segment.incomingCall() != null;
+        }
         boolean hasWork = hasEnded(unwound)
                 || (unwound.isHere() ? segment.wasWoken() || segment.isInterrupted() : segment.incomingCall() != null);
         if (!hasWork && !needsItsThread(segment)) {

@@ -180,6 +180,13 @@ public final class Heartbeats {
         }
     }
 
+    /** The head's call chain has been edited. A report that stands would keep the origin watching members that the thread has left. */
+    public void chainEdited(ThreadSegment segment) {
+        if (segment.isReported()) {
+            report(segment, true);
+        }
+    }
+
     /** Comes before a stretch ends. */
     private void retract(ThreadSegment segment) {
         if (segment.isReported()) {

@@ -172,8 +172,78 @@ public final class CallChain implements Writable {
     public void pop(long monitor) {
         int index = find(monitor, size);
         if (index >= 0) {
-            size--;
-            System.arraycopy(entries, 2 * index + 2, entries, 2 * index, 2 * (size - index));
+            remove(index);
+        }
+    }
+
+    private void remove(int index) {
+        size--;
+        System.arraycopy(entries, 2 * index + 2, entries, 2 * index, 2 * (size - index));
+    }
+
+    /** How many of its entries are holds or re-entries. No edit changes that. */
+    public int countHolds(int below) {
+        int holds = 0;
+        for (int i = 0; i < below; i++) {
+            holds += monitor(i) == 0 ? 0 : 1;
+        }
+        return holds;
+    }
+
+    /** Takes entries off until only so many holds are left. */
+    public void cutToHolds(int holds) {
+        for (int left = countHolds(size); left > holds; size--) {
+            left -= monitor(size - 1) == 0 ? 0 : 1;
+        }
+    }
+
+    /** The index of the monitor's outermost entry, or -1. */
+    public int indexOfHold(long monitor) {
+        int index = 0;
+        while (index < size && monitor(index) != monitor) {
+            index++;
+        }
+        return index < size ? index : -1;
+    }
+
+    // Edits. The head's own thread reads its chain without the lock, so they are made in a copy.
+
+    /** A copy of the first so many entries. */
+    public CallChain first(int count) {
+        CallChain copy = new CallChain(0);
+        copy.entries = Arrays.copyOf(entries, 2 * count + 4);
+        copy.size = count;
+        copy.areOuterPartsQuiet = areOuterPartsQuiet;
+        return copy;
+    }
+
+    /** Adds those entries of a longer prefix of the same chain that this one lacks. */
+    public void extendTo(CallChain longer) {
+        while (size < longer.size) {
+            push(longer.member(size), longer.monitor(size));
+        }
+    }
+
+    public void setMember(int index, long member) {
+        entries[2 * index] = member;
+    }
+
+    /** Takes out the entries for frames on the member, from that index on. */
+    public void removeFrames(long member, int from) {
+        for (int index = size - 1; index >= from; index--) {
+            if (member(index) == member && monitor(index) == 0) {
+                remove(index);
+            }
+        }
+    }
+
+    /** Adds an entry for a frame on the member. */
+    public void insert(int index, long member) {
+        push(member, 0);
+        if (index < size - 1) {
+            System.arraycopy(entries, 2 * index, entries, 2 * index + 2, 2 * (size - 1 - index));
+            entries[2 * index] = member;
+            entries[2 * index + 1] = 0;
         }
     }
 

@@ -24,7 +24,7 @@ public record Travel(long base, int baseDepth, byte[] tails, long elapsedNanos, 
     private static final int TAIL_BYTES = 28;
     private static final int FIXED_BYTES = 32;
 
-    static Travel read(In in) {
+    public static Travel read(In in) {
         int at = in.skip(FIXED_BYTES);
         byte[] bytes = in.array();
         return new Travel(

@@ -25,6 +25,7 @@ public final class Landing {
 
     private int missing;
     private @Nullable ThreadSegment usher;
+    private @Nullable ThreadSegment holder;
 
     public Landing(ResidentObject resident, int term, int waiters, Moving.@Nullable Berth berth) {
         this.resident = resident;
@@ -34,8 +35,10 @@ public final class Landing {
         this.missing = waiters;
     }
 
-    public void setUsher(ThreadSegment holder) {
-        usher = holder;
+    /** The second is who has the monitor: the usher itself, or a thread that has moved here with its hold, and cannot use that until the landing ends */
+    public void setUsher(ThreadSegment thread, ThreadSegment holding) {
+        usher = thread;
+        holder = holding;
     }
 
     public int missing() {
@@ -44,7 +47,7 @@ public final class Landing {
 
     /** Returns whether the waiter is in time. */
     public boolean admit(ThreadSegment waiter, int ticket) {
-        if (usher == null || resident.holder() != usher || arrived[ticket] != null) {
+        if (usher == null || resident.holder() != holder || arrived[ticket] != null) {
             return false;
         }
         arrived[ticket] = waiter;

@@ -2,6 +2,7 @@ package dev.weft.thread.move;
 
 import dev.weft.model.Ref;
 import dev.weft.thread.api.Application;
+import dev.weft.thread.api.Moving;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.call.Resumptions;
@@ -72,8 +73,27 @@ final class Landings {
         residents.use(resident);
         ThreadSegment usher = origin.startInternal(segment -> usher(segment, landing));
         if (monitors.take(usher, resident)) {
-            landing.setUsher(usher);
+            landing.setUsher(usher, usher);
         }
+    }
+
+    /** As {@link #land}, for an object that has come with its holder. The action runs under the lock once the waiters are back. */
+    void landBeside(
+            ThreadSegment holder, ResidentObject resident, int term, int waiters, Moving.Berth berth, Runnable then) {
+        Landing landing = new Landing(resident, term, waiters, berth);
+        resumptions.expect(landing);
+        landing.setUsher(
+                origin.startInternal(usher -> {
+                    try {
+                        usher.await(new Patience(usher, landing));
+                    } finally {
+                        try (var _ = local.loop.lock()) {
+                            resumptions.forget(landing);
+                            then.run();
+                        }
+                    }
+                }),
+                holder);
     }
 
     /** Its entry loads the object, so that the waiters find a body. */

@@ -7,6 +7,9 @@ import dev.weft.thread.api.Moving;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.call.MovedFrames;
+import dev.weft.thread.edit.ChainEdits;
+import dev.weft.thread.edit.Edit;
+import dev.weft.thread.edit.HoldMove;
 import dev.weft.thread.lifecycle.Origin;
 import dev.weft.thread.message.CallChain;
 import dev.weft.thread.message.Reply;
@@ -15,6 +18,7 @@ import dev.weft.thread.move.Destinations.Sample;
 import dev.weft.thread.resident.Loans;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.Monitor;
 import dev.weft.thread.state.ResidentLoan;
 import dev.weft.thread.state.ResidentLoan.Stage;
 import dev.weft.thread.state.ResidentObject;
@@ -52,8 +56,11 @@ public final class Movers {
     /** The packer lets the waiters of so many objects set out before it goes on. */
     private static final int OBJECTS_PER_TURN = 16;
 
-    /** One loan's way home. It has one of a timer, a place in the packer's queue, and a question to its destination. */
-    private final class Move {
+    /** A hold moves with its object once it has lasted through a pause of this length. Most end long before. */
+    private static final long HOLD_NANOS = 32 * Limits.MILLI;
+
+    /** One loan's way home. It has one of a timer, a place in the packer's queue, a question to its destination, and an edit. */
+    private final class Move implements EditQueue.Job {
         final ResidentObject resident;
 
         /** What the last look has found. */
@@ -68,8 +75,42 @@ public final class Movers {
         long closingNanos = FIRST_CLOSING_NANOS;
         long closedSinceNanos;
 
+        /** Who has had the monitor at each look since that time. */
+        @Nullable
+        ThreadSegment holder;
+
+        long heldSinceNanos;
+
+        /** Set while the holder's head is pinned for this move. */
+        @Nullable
+        Edit edit;
+
         Move(ResidentObject resident) {
             this.resident = resident;
+        }
+
+        @Override
+        public @Nullable ThreadSegment maybeThread() {
+            return !isOver() && Obstacle.maybeBesideHold(resident) == null ? resident.holder() : null;
+        }
+
+        @Override
+        public void pinned(Edit pinned) {
+            edit = pinned;
+            quiet.addFirst(this);
+            startPacker();
+        }
+
+        @Override
+        public void over(String whyNot) {
+            edit = null;
+            if (!whyNot.isEmpty()) {
+                refuse(this, null, whyNot);
+            }
+            if (!resident.loan().hasLeft()) {
+                open(this);
+                lookLater(this);
+            }
         }
 
         boolean isOver() {
@@ -80,9 +121,14 @@ public final class Movers {
         }
     }
 
-    private record Refusal(Frame frame, Object locals, Destination destination, Obstacle obstacle) {
+    /** @param frame null if it is of the hold. Nothing shows when that has changed, so it stands only for a while */
+    private record Refusal(
+            @Nullable Frame frame, @Nullable Object locals, Destination destination, Obstacle obstacle, long atNanos) {
         @SuppressWarnings("ReferenceEquality") // a frame that has run since has saved new ones
-        boolean stands(Destination now) {
+        boolean stands(ResidentObject resident, Destination now, long nowNanos) {
+            if (frame == null) {
+                return resident.holder() == obstacle.thread() && nowNanos - atNanos < 2 * LONGEST_PAUSE_NANOS;
+            }
             return destination == now
                     && frame.resident.frames.contains(frame)
                     && frame.isUnwound()
@@ -97,6 +143,9 @@ public final class Movers {
     private final Loans loans;
     private final Origin origin;
     private final Destinations destinations;
+    private final ChainEdits edits;
+    private final EditQueue pins;
+    private final Offers offers;
     private final Map<ResidentObject, Move> moves = new LinkedHashMap<>();
 
     /** Those that were quiet at their last look. Closed ones go first. */
@@ -104,19 +153,16 @@ public final class Movers {
 
     private boolean hasPacker;
 
-    Movers(
-            LocalMember local,
-            Application app,
-            ResidentObjects residents,
-            Loans loans,
-            Origin origin,
-            Destinations destinations) {
-        this.local = local;
-        this.loop = local.loop;
-        this.app = app;
-        this.residents = residents;
-        this.loans = loans;
-        this.origin = origin;
+    Movers(MoveParts parts, Destinations destinations, EditQueue pins, Offers offers) {
+        local = parts.local();
+        loop = local.loop;
+        app = parts.app();
+        residents = parts.residents();
+        loans = parts.loans();
+        origin = parts.origin();
+        edits = parts.edits();
+        this.pins = pins;
+        this.offers = offers;
         this.destinations = destinations;
     }
 
@@ -133,7 +179,8 @@ public final class Movers {
     public Map<ResidentObject, Obstacle> obstacles() {
         Map<ResidentObject, Obstacle> found = new LinkedHashMap<>();
         for (Move move : moves.values()) {
-            Obstacle obstacle = move.isOver() ? null : maybeObstacle(move);
+            boolean movesWithHold = move.maybeThread() != null && !isRefused(move);
+            Obstacle obstacle = move.isOver() || movesWithHold ? null : maybeObstacle(move);
             if (obstacle != null) {
                 found.put(move.resident, obstacle);
             }
@@ -142,10 +189,12 @@ public final class Movers {
     }
 
     private @Nullable Obstacle maybeObstacle(Move move) {
-        Refusal refusal = move.refusal;
-        return refusal != null && refusal.stands(destinations.of(move.resident.shard))
-                ? refusal.obstacle
-                : Obstacle.maybeIn(move.resident);
+        return isRefused(move) ? Objects.requireNonNull(move.refusal).obstacle : Obstacle.maybeIn(move.resident);
+    }
+
+    private boolean isRefused(Move move) {
+        return move.refusal != null
+                && move.refusal.stands(move.resident, destinations.of(move.resident.shard), loop.nanoTime());
     }
 
     // Waiting for a quiet moment
@@ -184,6 +233,10 @@ public final class Movers {
             destinations.ask(destination, () -> lookLater(move));
             return false;
         }
+        if (hasLongHold(move) && destination.member != local.self && !isRefused(move) && move.maybeThread() != null) {
+            pins.add(move, move.resident.loan().isClosed());
+            return false;
+        }
         Obstacle last = move.obstacle;
         Obstacle obstacle = maybeObstacle(move);
         move.obstacle = obstacle;
@@ -200,6 +253,16 @@ public final class Movers {
             lookLater(move);
         }
         return obstacle == null;
+    }
+
+    /** In a queue that never ends each hold may be short, but then the object has been closed in vain. */
+    private boolean hasLongHold(Move move) {
+        if (move.holder != move.resident.holder()) {
+            move.holder = move.resident.holder();
+            move.heldSinceNanos = loop.nanoTime();
+        }
+        return move.holder != null
+                && (loop.nanoTime() - move.heldSinceNanos >= HOLD_NANOS || move.closingNanos > FIRST_CLOSING_NANOS);
     }
 
     private void lookWhileClosed(Move move) {
@@ -255,11 +318,15 @@ public final class Movers {
         Move move;
         List<Frame> frames;
         int departures;
+        Edit edit;
+        Moving.Berth earlier;
         try (var _ = loop.lock()) {
             move = packer.isDead() ? null : quiet.poll();
-            if (move == null || !isReady(move)) {
+            if (move == null || !(move.edit == null ? isReady(move) : isReadyWithHold(move, move.edit))) {
                 return move != null;
             }
+            edit = move.edit;
+            earlier = edit == null ? null : (Moving.Berth) edit.segment.edits().berthIn(move.resident);
             ResidentLoan.setStage(move.resident, Stage.PACKING);
             frames = move.resident.frames.all().reversed();
             departures = move.resident.frames.departures();
@@ -267,7 +334,10 @@ public final class Movers {
         Moving.Packed packed = null;
         Moving.Unmovable refusal = null;
         try {
-            packed = app.invoking().moving().pack(frames, Obstacle::waits);
+            Moving moving = app.invoking().moving();
+            packed = edit == null
+                    ? moving.pack(frames, Obstacle::waits)
+                    : moving.packHeld(move.resident, frames, Obstacle::waits, earlier);
         } catch (Moving.Unmovable e) {
             refusal = e;
         } finally {
@@ -275,22 +345,45 @@ public final class Movers {
                 // Only a visit that passes no gate, as a task's does, can have come meanwhile.
                 boolean isAsItWas = !move.isOver()
                         && move.resident.frames.departures() == departures
-                        && Obstacle.maybeIn(move.resident) == null;
+                        && (edit == null
+                                ? Obstacle.maybeIn(move.resident) == null
+                                : move.maybeThread() == edit.segment);
                 if (isAsItWas && refusal != null) {
                     refuse(move, refusal.frame, String.valueOf(refusal.getMessage()));
                 }
                 if (!(isAsItWas && packed != null && tryToLeave(move, frames, packed))) {
-                    open(move);
-                    lookLater(move);
+                    stay(move);
                 }
             }
         }
         return true;
     }
 
-    private void refuse(Move move, Frame frame, String why) {
-        move.obstacle = new Obstacle(frame.segment, why);
-        move.refusal = new Refusal(frame, frame.savedLocals(), destinations.of(move.resident.shard), move.obstacle);
+    private boolean isReadyWithHold(Move move, Edit edit) {
+        boolean isReady = move.maybeThread() == edit.segment;
+        if (!isReady) {
+            stay(move);
+        }
+        return isReady;
+    }
+
+    private void stay(Move move) {
+        if (move.edit != null) {
+            edits.cancel(move.edit);
+        } else {
+            move.over("");
+        }
+    }
+
+    /** @param frame null if it is the hold that cannot move */
+    private void refuse(Move move, @Nullable Frame frame, String why) {
+        move.obstacle = new Obstacle(frame == null ? move.resident.holder() : frame.segment, why);
+        move.refusal = new Refusal(
+                frame,
+                frame == null ? null : frame.savedLocals(),
+                destinations.of(move.resident.shard),
+                move.obstacle,
+                loop.nanoTime());
     }
 
     // Leaving
@@ -307,7 +400,7 @@ public final class Movers {
             Frame frame = frames.get(i);
             Moving.PackedFrame bytes = packed.frames().get(i);
             int holds = bytes.blocks() + (MovedFrames.ownsHold(frame) ? 1 : 0);
-            if (holds != (Obstacle.waits(frame) ? entriesFor(frame) : 0)) {
+            if (frame.segment != resident.holder() && holds != (Obstacle.waits(frame) ? entriesFor(frame) : 0)) {
                 refuse(move, frame, "it waits on a monitor that another of its frames has taken");
                 return false;
             }
@@ -322,14 +415,43 @@ public final class Movers {
             refuse(move, edited, "its method has been edited on " + local.nameOf(destination.member));
             return false;
         }
-        LOG.debug("{} goes home, and leaves {} stubs", resident.ref, stubs.size());
-        moves.remove(resident);
+        if (move.edit != null) {
+            return tryToOffer(move, move.edit, destination, packed, stubs);
+        }
         residents.forget(resident);
         loans.giveBack(resident, waiters.isEmpty() ? Reply.EMPTY : Landings.note(waiters.size(), packed.shared()));
-        ResidentLoan.leave(resident, stubs);
-        waiters.forEach(ThreadSegment::wake);
-        wakeAllAt(resident);
+        left(resident, stubs);
         return true;
+    }
+
+    private boolean tryToOffer(
+            Move move, Edit edit, Destination destination, Moving.Packed packed, Map<Frame, Stub> stubs) {
+        ResidentObject resident = move.resident;
+        HoldMove hold = HoldMove.maybePlan(edit.segment, resident, edit.chain(), destination.member);
+        if (hold == null) {
+            refuse(move, null, "it holds the monitor, and a block here has one on another node");
+            return false;
+        }
+        return destination.member != local.self
+                && !local.isGone(destination.member)
+                && offers.tryToOffer(edit, hold, resident, packed.shared(), () -> left(resident, stubs), whyNot -> {
+                    if (!whyNot.isEmpty()) {
+                        refuse(move, null, whyNot);
+                    }
+                });
+    }
+
+    /** Those that wait or queue set out after the object. */
+    private void left(ResidentObject resident, Map<Frame, Stub> stubs) {
+        LOG.debug("{} goes home, and leaves {} stubs", resident.ref, stubs.size());
+        moves.remove(resident);
+        ResidentLoan.leave(resident, stubs);
+        resident.waiters(Integer.MAX_VALUE).forEach(ThreadSegment::wake);
+        for (ThreadSegment queued : resident.queued(Integer.MAX_VALUE)) {
+            Monitor.leaveLine(queued);
+            queued.wake();
+        }
+        wakeAllAt(resident);
     }
 
     /** How often the frame's thread has entered its object's monitor. */

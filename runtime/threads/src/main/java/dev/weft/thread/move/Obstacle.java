@@ -1,5 +1,6 @@
 package dev.weft.thread.move;
 
+import dev.weft.thread.call.MovedFrames;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameLocks;
 import dev.weft.thread.state.ResidentObject;
@@ -18,6 +19,13 @@ public record Obstacle(@Nullable ThreadSegment thread, String why) {
 
     /** Null if all that is in the object is frames that may be packed. The oldest frame is named first, since it is likeliest to stay. Under the lock. */
     static @Nullable Obstacle maybeIn(ResidentObject resident) {
+        Obstacle found = maybeBesideHold(resident);
+        ThreadSegment holder = resident.holder();
+        return found != null || holder == null ? found : new Obstacle(holder, "it holds the monitor");
+    }
+
+    /** The same, if the hold is to move too. */
+    static @Nullable Obstacle maybeBesideHold(ResidentObject resident) {
         Obstacle oldest = null;
         int uses = 0;
         for (Frame frame : resident.frames.all()) {
@@ -28,14 +36,36 @@ public record Obstacle(@Nullable ThreadSegment thread, String why) {
         if (oldest != null) {
             return oldest;
         }
-        if (resident.holder() != null) {
-            return new Obstacle(resident.holder(), "it holds the monitor");
+        ThreadSegment holder = resident.holder();
+        if (holder != null) {
+            Obstacle ofHold = maybeOfHold(resident, holder);
+            if (ofHold != null) {
+                return ofHold;
+            }
+            uses += 1 + resident.queueLength();
         }
         boolean isQuiet = resident.users() == uses
                 && resident.hasOnlyItsHold()
                 && resident.body() != null
                 && resident.state() != null;
         return isQuiet ? null : IN_USE;
+    }
+
+    private static @Nullable Obstacle maybeOfHold(ResidentObject resident, ThreadSegment holder) {
+        if (holder.isDead()) {
+            return new Obstacle(holder, "it has failed, and has yet to stop");
+        }
+        // Otherwise it may be on its way to take the hold up, or to end it.
+        if (holder.hasHead() && holder.awaitedMonitor() == null) {
+            return new Obstacle(holder, "it holds the monitor, and runs on this node");
+        }
+        if (!holder.edits().isHeldForOthers(resident)
+                && resident.frames.all().stream().noneMatch(frame -> frame.segment == holder)) {
+            return new Obstacle(holder, "it holds the monitor in a block outside the object");
+        }
+        boolean canAllStartAgain = resident.queued(Integer.MAX_VALUE).stream()
+                .allMatch(queued -> !queued.isDead() && MovedFrames.canStartAgain(queued, resident));
+        return canAllStartAgain ? null : new Obstacle(holder, "it holds the monitor, and not all that queue can move");
     }
 
     /** Whether the frame waits on its own object. */

@@ -204,7 +204,13 @@ public final class Loans {
 
     private void lend(int shard, byte[] note) {
         for (In in = new In(note); in.remaining() > 0; ) {
-            lent.put(Ref.read(in), new Loan(shard, generation(shard), in.varint(), in.count()));
+            // A borrower that has offered a hold may not have heard yet that it was taken. The later term has the
+            // object.
+            lent.merge(
+                    Ref.read(in),
+                    new Loan(shard, generation(shard), in.varint(), in.count()),
+                    (known, claimed) ->
+                            known.generation == claimed.generation && known.term > claimed.term ? known : claimed);
         }
     }
 
@@ -355,6 +361,19 @@ public final class Loans {
         } else {
             local.send(from, new LoanWritten(write.request(), false, Reply.EMPTY));
         }
+    }
+
+    /** Ends the loan of that term, if it stands and this node serves the shard. The object is then opened, and the caller must use it. */
+    public @Nullable ResidentObject maybeTakeBack(Ref ref, long borrower, int term, RecordSet followed) {
+        int shard = ref.shard(local.view().shards().count());
+        Loan loan = local.serves(shard) && !local.view().hasUnclaimedLoans(shard) ? lent.get(ref) : null;
+        if (loan == null || loan.borrower != borrower || loan.term != term || residents.get(ref) != null) {
+            return null;
+        }
+        residents.cameHome(ref, shard, followed);
+        lent.remove(ref);
+        local.wakeStalled();
+        return residents.open(ref, shard);
     }
 
     /** Sends the borrower the records of the write that has just been made, or waits until it needs none. */

@@ -95,6 +95,13 @@ public abstract sealed class Monitor permits ResidentHold {
         leaveLine(segment);
     }
 
+    /** The monitor must be free. The segment may be in line for another. */
+    final void takeOverHold(ThreadSegment segment, boolean wasNotified) {
+        holder = segment;
+        holderNotified = wasNotified;
+        segment.addHeld(resident());
+    }
+
     /** Frees the monitor. Returns the first in the queue, which the caller must make the next holder. */
     public final @Nullable ThreadSegment endHold(ThreadSegment segment) {
         segment.removeHeld(resident());

@@ -86,6 +86,13 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
         holdIsVoid = true;
     }
 
+    /** Goes on with a hold that has begun on another node, and may have changed those fields of the body. */
+    public final void adoptHold(ThreadSegment segment, long fencingToken, long marks, boolean wasNotified) {
+        takeOverHold(segment, wasNotified);
+        token = fencingToken;
+        heldTouched = marks;
+    }
+
     /** The segment has just freed the monitor. */
     final void holdEnded(ThreadSegment segment) {
         kept = null;

@@ -64,6 +64,8 @@ public final class ThreadSegment extends SegmentHead {
     @Nullable
     SegmentSignals signals;
 
+    SegmentEdits edits = SegmentEdits.NONE;
+
     /** Null while the thread is alive, as far as this member knows. It may be read without the lock. */
     volatile @Nullable Death death;
 
@@ -101,9 +103,10 @@ public final class ThreadSegment extends SegmentHead {
         isInLobby = false;
     }
 
-    /** Whether it has unwound frames, or a call that has just come, and no Java thread. */
+    /** Whether it has unwound frames or calls, or a call that has just come, and no Java thread. */
     public boolean lacksThread() {
-        return thread == null && (frame != null || incomingCall() != null);
+        return thread == null
+                && (frame != null || incomingCall() != null || (lifetime == null && pendingCall() != null));
     }
 
     /**
@@ -384,6 +387,11 @@ public final class ThreadSegment extends SegmentHead {
             locks = new AppLocks();
         }
         return locks;
+    }
+
+    /** To read; {@link SegmentEdits#of} gives one to change. */
+    public SegmentEdits edits() {
+        return edits;
     }
 
     public @Nullable SegmentSignals signals() {

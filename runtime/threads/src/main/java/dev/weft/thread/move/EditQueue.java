@@ -1,0 +1,72 @@
+package dev.weft.thread.move;
+
+import dev.weft.loop.Loop;
+import dev.weft.thread.edit.ChainEdits;
+import dev.weft.thread.edit.Edit;
+import dev.weft.thread.state.ThreadSegment;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Paces the edits that this node asks for. Only a few are open at a time, so a busy member slows them down, and none has more than a batch of
+ * them ahead of a call. Their messages still share packets. Used under the loop lock.
+ */
+final class EditQueue {
+    private static final int MOST_OPEN = 64;
+
+    /** Something that needs an edit. */
+    interface Job {
+        /** Its turn has come. Gives the thread to pin, or null if it is not to be done now. */
+        @Nullable
+        ThreadSegment maybeThread();
+
+        /** See {@link ChainEdits#begin}. */
+        void pinned(Edit edit);
+
+        /** Comes in any case. */
+        void over(String whyNot);
+    }
+
+    private final Loop loop;
+    private final ChainEdits edits;
+    private final ArrayDeque<Job> waiting = new ArrayDeque<>();
+    private boolean isDue;
+
+    EditQueue(Loop loop, ChainEdits edits) {
+        this.loop = loop;
+        this.edits = edits;
+    }
+
+    void add(Job job, boolean goesFirst) {
+        if (goesFirst) {
+            waiting.addFirst(job);
+        } else {
+            waiting.addLast(job);
+        }
+        beginSoon();
+    }
+
+    private void beginSoon() {
+        if (!isDue && !waiting.isEmpty() && edits.count() < MOST_OPEN) {
+            isDue = true;
+            loop.execute(this::begin);
+        }
+    }
+
+    private void begin() {
+        for (int tried = 0; tried < MOST_OPEN && !waiting.isEmpty() && edits.count() < MOST_OPEN; tried++) {
+            Job job = waiting.remove();
+            ThreadSegment thread = job.maybeThread();
+            if (thread == null || edits.isEditing(thread)) {
+                job.over("");
+            } else {
+                edits.begin(thread, job::pinned, whyNot -> {
+                    job.over(whyNot);
+                    beginSoon();
+                });
+            }
+        }
+        isDue = false;
+        beginSoon();
+    }
+}

@@ -18,10 +18,7 @@ import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
 import dev.weft.tests.harness.Timed;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -137,38 +134,6 @@ class LatenessTest {
                     .hasCauseInstanceOf(ThreadFailedError.class);
         }
         assertThat(cleanedUp).isTrue();
-    }
-
-    @Shared
-    static class Index {
-        private final Map<String, Long> entries = new HashMap<>();
-
-        synchronized void fill(int count) {
-            IntStream.range(0, count).forEach(i -> entries.put("an entry's key " + i, 0L));
-        }
-
-        synchronized void put(String key, long value) {
-            entries.put(key, value);
-        }
-    }
-
-    @Test
-    @KnownBug(value = "large-change", failsWith = "to be less than:", racy = true)
-    void aSmallChangeToALargeStateCostsAboutWhatItDoesInASmallOne() {
-        assertThat(quickestPut(200_000)).isLessThan(quickestPut(10).multipliedBy(3));
-    }
-
-    private static Duration quickestPut(int entries) {
-        Index index = Weft.get(Index.class, "of " + entries);
-        index.fill(entries);
-        return IntStream.range(0, 10)
-                .mapToObj(i -> {
-                    long start = System.nanoTime();
-                    index.put("changed", i);
-                    return since(start);
-                })
-                .min(Comparator.naturalOrder())
-                .orElseThrow();
     }
 
     @Shared

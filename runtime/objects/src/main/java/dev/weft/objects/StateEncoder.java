@@ -2,6 +2,7 @@ package dev.weft.objects;
 
 import dev.weft.inspect.Metric;
 import dev.weft.model.Draft;
+import dev.weft.model.PatchedState;
 import dev.weft.model.StateDiff;
 import dev.weft.objects.barrier.Parts;
 import dev.weft.objects.shared.Identity;
@@ -25,16 +26,19 @@ final class StateEncoder implements Encoding {
     private final Set<String> warned = ConcurrentHashMap.newKeySet();
 
     private final Values values;
+    private final LargeBodies large;
 
     StateEncoder(Values values) {
         this.values = values;
+        large = new LargeBodies(values);
     }
 
     @Override
     public byte[] save(Object body) {
         Identity identity = Identity.require(body);
         long walk = Parts.saving(identity);
-        byte[] state = values.save(body);
+        byte[] state = large.maybeSave(identity, body);
+        state = state != null ? state : values.save(body);
         Parts.encodedWhole(identity, walk);
         return state;
     }
@@ -46,19 +50,27 @@ final class StateEncoder implements Encoding {
     }
 
     @Override
+    public @Nullable Draft maybePatch(Object body, PatchedState stored) {
+        return large.maybePatch(Identity.require(body), stored);
+    }
+
+    @Override
     public void savedForGood(Object body) {
         Parts.savedWhole(Identity.require(body));
     }
 
     @Override
     public byte[] tentatively(Object body, byte @Nullable [] committed, Supplier<byte[]> save) {
-        return committed == null ? save.get() : Identity.require(body).keepingTableOf(committed, save);
+        Identity identity = Identity.require(body);
+        return committed == null
+                ? save.get()
+                : identity.keepingTableOf(values.folded(body, committed, identity.largeState()), save);
     }
 
     @Override
     public StateDiff compare(Object body, byte[] state) {
         Identity identity = Identity.require(body);
-        return values.compare(body, state, () -> Parts.saving(identity));
+        return values.compare(body, values.folded(body, state, identity.largeState()), () -> Parts.saving(identity));
     }
 
     @Override

@@ -142,6 +142,11 @@ public final class ForgetfulThreads implements Threads {
         }
     }
 
+    /** Ends the calling thread's frame with no save. */
+    void abandonFrame() {
+        switchTo(FRAME.get(), null);
+    }
+
     private void bind(Cell cell, Frame frame) {
         synchronized (cell) {
             if (cell.constructing != null) {

@@ -126,6 +126,12 @@ public final class Replicator implements Shards {
     }
 
     @Override
+    public byte[] patch(int shard, Ref ref, byte[] patch, long round) {
+        Leader leader = serving(shard);
+        return leader.wrote(leader.replica.copy().patch(ref, patch, round));
+    }
+
+    @Override
     public byte[] put(int shard, Ref ref, byte[] value, long after, long round) {
         Leader leader = serving(shard);
         return leader.wrote(leader.replica.copy().put(ref, value, after, round));

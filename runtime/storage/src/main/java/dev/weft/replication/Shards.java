@@ -3,6 +3,7 @@ package dev.weft.replication;
 import dev.weft.model.Records;
 import dev.weft.model.Ref;
 import dev.weft.store.delta.Edits;
+import dev.weft.store.delta.Patch;
 import dev.weft.wire.In;
 import java.util.List;
 import java.util.Objects;
@@ -49,6 +50,11 @@ public interface Shards {
         byte[] value = Objects.requireNonNull(read(shard, ref)).clone();
         edits.applyTo(value);
         return write(shard, ref, value, saved(shard), round);
+    }
+
+    /** As {@link #edit}, by a {@link Patch}. */
+    default byte[] patch(int shard, Ref ref, byte[] patch, long round) {
+        return write(shard, ref, Patch.apply(Objects.requireNonNull(read(shard, ref)), patch), saved(shard), round);
     }
 
     /** As {@link #write}, but the change is the whole value, so it fits whatever the key had before. */

@@ -149,6 +149,9 @@ public interface Store {
         /** As {@link #write}, for a value that changes in place. Edits that do not fit are an IllegalArgumentException. */
         byte[] edit(Ref ref, Edits edits, long round);
 
+        /** The same, by a {@link dev.weft.store.delta.Patch}. */
+        byte[] patch(Ref ref, byte[] patch, long round);
+
         /** As {@link #write}, but the record has the whole value. */
         byte[] put(Ref ref, byte[] value, long after, long round);
 

@@ -34,8 +34,8 @@ import java.util.zip.CheckedOutputStream;
  * </pre>
  */
 public final class BackupFile implements AutoCloseable {
-    /** Earlier versions have the same grammar. Each has states of value formats up to its own number. */
-    private static final int VERSION = 3;
+    /** Earlier versions have the same grammar. Each has states of value formats up to its own number, of which 4 is 3 with patches. */
+    private static final int VERSION = 4;
 
     private static final byte[] MAGIC = "WEFTBACK".getBytes(StandardCharsets.US_ASCII);
     private static final int BUFFER_BYTES = 1 << 20;

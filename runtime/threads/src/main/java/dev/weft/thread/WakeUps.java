@@ -120,9 +120,7 @@ final class WakeUps implements TimerHost {
     @Override
     public int heapBytes(Ref object, int most) {
         ResidentObject resident = Objects.requireNonNull(residents.get(object));
-        byte[] state = resident.state();
-        return app.lifecycle().heapBytes(Objects.requireNonNull(resident.body()), most)
-                + (state == null ? 0 : state.length);
+        return app.lifecycle().heapBytes(Objects.requireNonNull(resident.body()), most) + resident.stateLength();
     }
 
     @Override

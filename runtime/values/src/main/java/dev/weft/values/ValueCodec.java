@@ -16,6 +16,8 @@ import dev.weft.values.lending.CallNotes;
 import dev.weft.values.lending.LentValues;
 import dev.weft.values.naming.AppClasses;
 import dev.weft.values.object.UnmadeFields;
+import dev.weft.values.patch.Folding;
+import dev.weft.values.patch.LargeState;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.values.revision.StateSaver;
 import dev.weft.values.undo.BodyFields;
@@ -25,12 +27,14 @@ import dev.weft.wire.Scratch;
 import java.lang.reflect.Field;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Puts the parts of this package together for one application, and picks the cheapest that can do each job. */
 public final class ValueCodec implements Values {
     private final ObjectTables tables;
+    private final Folding folding;
     private final CodecRegistry codecs;
     private final DirectCodec direct;
     private final ToIntFunction<Field> bits;
@@ -45,6 +49,7 @@ public final class ValueCodec implements Values {
         NamedConstants constants = new NamedConstants(classes, codecs);
         tables = references;
         bits = references::bit;
+        folding = new Folding(references);
         direct = new DirectCodec(codecs, constants);
         graphs = new GraphCodec(codecs, constants);
         saver = new StateSaver(direct, graphs, new Scratch(), tables);
@@ -109,6 +114,16 @@ public final class ValueCodec implements Values {
     }
 
     @Override
+    public LargeState newLargeState(Object body, Consumer<Object> onUnreported) {
+        return new LargeState(graphs, codecs, tables, body, onUnreported);
+    }
+
+    @Override
+    public byte[] folded(Object body, byte[] state, @Nullable LargeState large) {
+        return folding.ofLive(body, state, large);
+    }
+
+    @Override
     public void setHalfMade(Object body, boolean isHalfMade) {
         if (isHalfMade) {
             UnmadeFields.list(body, codecs.ofBody(body.getClass()));
@@ -118,7 +133,8 @@ public final class ValueCodec implements Values {
     }
 
     @Override
-    public boolean loadIfPlain(Object body, byte[] state) {
+    public boolean loadIfPlain(Object body, byte[] stored) {
+        byte[] state = folding.of(stored);
         ObjectTable table = direct.readState(state, body);
         if (table != null) {
             tables.putTable(body, state, table);
@@ -137,7 +153,8 @@ public final class ValueCodec implements Values {
     }
 
     @Override
-    public boolean load(Object body, byte[] state) {
+    public boolean load(Object body, byte[] stored) {
+        byte[] state = folding.of(stored);
         if (loadIfPlain(body, state)) {
             return false;
         }
@@ -149,12 +166,12 @@ public final class ValueCodec implements Values {
 
     @Override
     public StateDiff compare(Object body, byte[] state, Runnable beforeSave) {
-        return bodyFields.compare(body, state, beforeSave);
+        return bodyFields.compare(body, folding.of(state), beforeSave);
     }
 
     @Override
     public Replaced restore(Object body, byte[] state, long keep) {
-        Replaced replaced = bodyFields.restore(body, state, keep);
+        Replaced replaced = bodyFields.restore(body, folding.of(state), keep);
         refused.undone(body, codecs.ofBody(body.getClass())::scratch);
         return replaced;
     }

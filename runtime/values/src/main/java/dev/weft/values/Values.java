@@ -9,11 +9,13 @@ import dev.weft.values.graph.Sequels;
 import dev.weft.values.lending.BorrowedValues;
 import dev.weft.values.lending.CallNotes;
 import dev.weft.values.lending.LentValues;
+import dev.weft.values.patch.LargeState;
 import dev.weft.values.registry.SharedReferences;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.lang.reflect.Field;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +62,12 @@ public interface Values {
      */
     @Nullable
     Draft maybeDraft(Object body, byte[] last);
+
+    /** What saves a large body by patches. The action is given any part that it finds to have changed with no report. */
+    LargeState newLargeState(Object body, Consumer<Object> onUnreported);
+
+    /** The body's last saved state with its patches folded in, as its {@link ObjectTables table} then has it. */
+    byte[] folded(Object body, byte[] state, @Nullable LargeState large);
 
     /** Has the body's saves list the fields that its constructor has yet to set, or with false, no longer; see {@code UnmadeFields}. */
     void setHalfMade(Object body, boolean isHalfMade);

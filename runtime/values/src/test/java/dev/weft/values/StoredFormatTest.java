@@ -3,6 +3,7 @@ package dev.weft.values;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weft.model.PatchedState;
 import dev.weft.values.format.Tag;
 import dev.weft.values.format.TypeLayout;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -83,13 +85,43 @@ class StoredFormatTest {
         for (Object body : List.of(new Sample(), new Leg("flat", 1, Mode.RAIL))) {
             byte[] state = codecs.codec.save(body);
             assertThat(state[0]).isEqualTo((byte) 3);
-            state[0] = 4;
-            assertThatThrownBy(() -> codecs.load(body.getClass(), state)).hasMessageContaining("format 4");
+            state[0] = 5;
+            assertThatThrownBy(() -> codecs.load(body.getClass(), state)).hasMessageContaining("format 5");
+        }
+    }
+
+    static final class Tally {
+        int count;
+        Object[] names = {"a", "b"};
+    }
+
+    /** The first patch sets the count, and puts a new array in place of "a". The second puts the outer array into that one. */
+    @Test
+    void aStateWithPatchesIsRead() {
+        byte[] patches = HexFormat.of()
+                .parseHex("0a" + "0b00000101" + "07" + "0c01000101" + "11000100" + "0a" + "0c02000101" + "0701");
+        Tally tally = codecs.load(
+                Tally.class, PatchedState.of(codecs.codec.save(new Tally())).bytesWith(patches));
+        assertThat(tally.count).isEqualTo(7);
+        assertThat(tally.names[1]).isEqualTo("b");
+        assertThat(((Object[]) tally.names[0])[0]).isSameAs(tally.names);
+    }
+
+    @Test
+    void aPatchThatIsCutShortOrDoesNotFitIsRefused() {
+        PatchedState state = PatchedState.of(codecs.codec.save(new Tally()));
+        for (String patch :
+                List.of("0a0b000001", "0a0b0004010107", "0a0c01030000", "0a0c02000000", "0a0c010000ff7f", "0d")) {
+            assertThatThrownBy(
+                            () -> codecs.load(
+                                    Tally.class, state.bytesWith(HexFormat.of().parseHex(patch))),
+                            patch)
+                    .isInstanceOf(IllegalArgumentException.class);
         }
     }
 
     @Test
-    void soIsAStateThatUsesAReservedTag() {
+    void aStateThatUsesAReservedTagIsRefused() {
         byte[] state = codecs.codec.save(new Sample());
         byte[] patched = Arrays.copyOf(state, state.length + 1);
         patched[state.length] = Tag.FIRST_RESERVED + 1;

@@ -106,6 +106,11 @@ public final class WatchedShards implements Shards {
     }
 
     @Override
+    public byte[] patch(int shard, Ref ref, byte[] patch, long round) {
+        return wrote(shard, ref, shards.patch(shard, ref, patch, round));
+    }
+
+    @Override
     public byte[] put(int shard, Ref ref, byte[] value, long after, long round) {
         return wrote(shard, ref, shards.put(shard, ref, value, after, round));
     }

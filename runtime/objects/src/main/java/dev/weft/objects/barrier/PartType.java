@@ -14,6 +14,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.net.DatagramPacket;
 import java.nio.Buffer;
+import java.util.AbstractMap;
 import java.util.Collection;
 import java.util.Formatter;
 import java.util.HashSet;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -56,6 +58,9 @@ public final class PartType {
     private final boolean isView;
     private final boolean hasJdkFields;
 
+    /** Whether it is an inner class of one of the JDK's collections, and so may change one. */
+    private final boolean isInner;
+
     /** Whether reflection has set a final field of one, so that its objects need claims though they seem fixed. */
     private volatile boolean forced;
 
@@ -83,6 +88,11 @@ public final class PartType {
         hasJdkFields = Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
                 .anyMatch(each -> Classes.isJdk(each) && !fields(each).isEmpty());
         hasCaches = Caches.anyOf(type);
+        isInner = Classes.isJdk(type)
+                && !isReadOnly
+                && !type.getName().startsWith(AbstractMap.class.getName() + "$Simple")
+                && type.getName().contains("$")
+                && Classes.isAny(type, Collection.class, Map.class, Iterator.class, Map.Entry.class);
         isView = !isReadOnly && !backings.isEmpty();
     }
 
@@ -138,6 +148,24 @@ public final class PartType {
             }
         }
         return null;
+    }
+
+    /** Gives the value, and all that a change to it goes to. */
+    static void forEachBehind(Object value, Consumer<Object> action) {
+        action.accept(value);
+        List<Function<Object, @Nullable Object>> backings = of(value).backings;
+        for (int i = 0; i < backings.size(); i++) {
+            Object backing = backings.get(i).apply(value);
+            if (backing != null && backing != value) {
+                forEachBehind(backing, action);
+            }
+        }
+    }
+
+    /** Whether the value may change a collection that it does not lead to, as a map's entry does. */
+    static boolean isUnattachedView(Object value) {
+        PartType type = of(value);
+        return type.isInner && type.backings.isEmpty();
     }
 
     boolean needsClaims() {
@@ -211,7 +239,7 @@ public final class PartType {
         }
     }
 
-    /** Collections keep their arrays and nodes to themselves, and a hash set its map. A map only caches its views. */
+    /** Collections keep their arrays and nodes to themselves, and a hash set its map. A map only caches its views, and so does a synchronized list. */
     private static boolean isBacking(Field field) {
         Class<?> owner = field.getDeclaringClass();
         if (owner == DatagramPacket.class || owner == Formatter.class) {
@@ -222,6 +250,7 @@ public final class PartType {
         }
         if (!Modifier.isFinal(field.getModifiers())) {
             return owner != HashSet.class
+                    && !JdkClass.SYNCHRONIZED_COLLECTION.includes(owner)
                     && (Collection.class.isAssignableFrom(owner) || Iterator.class.isAssignableFrom(owner))
                     && (Collection.class.isAssignableFrom(field.getType())
                             || Map.class.isAssignableFrom(field.getType()));

@@ -5,11 +5,12 @@ import dev.weft.objects.shared.Identity;
 import dev.weft.thread.jvm.WriteBarrier;
 import dev.weft.thread.state.Frame;
 import dev.weft.values.identity.IdentityHashes;
+import dev.weft.values.patch.Change;
 import dev.weft.values.reflect.Classes;
 import java.lang.invoke.VarHandle;
 import org.jspecify.annotations.Nullable;
 
-/** What happens around a change while the write barrier is on. It serves {@link Parts}, {@link KeptCopies}, {@link CollectedCopies}, {@link LostPlaces}, {@link BorrowedStores}, {@link LateStores} and {@link ChangeReports}. */
+/** What happens around a change while the write barrier is on. It serves {@link Parts}, {@link KeptCopies}, {@link CollectedCopies}, {@link LostPlaces}, {@link BorrowedStores}, {@link LateStores}, {@link PatchReports} and {@link ChangeReports}. */
 public final class Stores {
     /** Stands for a target whose change the thread has taken on, and had no need to report. */
     private static final Object ADMITTED = new Object();
@@ -29,17 +30,35 @@ public final class Stores {
         if (value != null) {
             attaching(target, value);
         }
-        return before(target);
+        Object admitted = admit(target);
+        PatchReports.storing(target);
+        return admitted;
+    }
+
+    /** The same, for the elements of an array in that range. A loop gives an empty one, and reports its indexes by itself. */
+    public static @Nullable Object beforeStore(Object array, int from, int to, @Nullable Object value) {
+        if (!mayConcern(array)) {
+            return array;
+        }
+        if (value != null) {
+            attaching(array, value);
+        }
+        Object admitted = admit(array);
+        if (from != to) {
+            var _ = PatchReports.changingElements(array, from, to);
+        }
+        return admitted;
     }
 
     public static void afterStore(Object target) {
         if (mayConcern(target)) {
-            after(target);
+            lookAgain(target);
         }
     }
 
     /** Comes before the value is stored in the target. */
-    public static void attaching(@Nullable Object target, @Nullable Object value) {
+    public static void attaching(@Nullable Object given, @Nullable Object value) {
+        Object target = PatchReports.targetOf(given);
         if (target != null && value != null) {
             CollectedCopies.attaching(target, value);
         }
@@ -70,8 +89,32 @@ public final class Stores {
         ChangeReports.reading(map);
     }
 
-    /** Returns what to give {@link #after}. */
+    /** Before a call that may change the target anywhere. Returns what to give {@link #after}. */
     public static @Nullable Object before(@Nullable Object target) {
+        Object admitted = admit(target);
+        if (target != null) {
+            PatchReports.anywhereIn(target);
+        }
+        return admitted;
+    }
+
+    /** The same, for a call whose name and first argument say where it changes its receiver. */
+    public static Object before(Object target, Change change, @Nullable Object argument, int index) {
+        var _ = admit(target);
+        return PatchReports.calling(target, change, argument, index);
+    }
+
+    /** The same, for a call that changes a range of an array. */
+    public static Object before(Object array, int from, int to) {
+        var _ = admit(array);
+        return PatchReports.changingElements(array, from, to);
+    }
+
+    public static void after(@Nullable Object given) {
+        lookAgain(PatchReports.after(given));
+    }
+
+    private static @Nullable Object admit(@Nullable Object target) {
         boolean admitted = false;
         LostPlaces.changingIfEntry(target); // it has no claim, so the rest ignores it
         if (target != null && !PartType.isIgnored(target)) {
@@ -91,7 +134,7 @@ public final class Stores {
     }
 
     @SuppressWarnings("ReferenceEquality") // it is a sentinel
-    public static void after(@Nullable Object target) {
+    private static void lookAgain(@Nullable Object target) {
         if (target == ADMITTED) {
             ChangeReports.changedAdmitted();
         } else if (target == null || PartType.isIgnored(target)) {

@@ -6,6 +6,7 @@ import dev.weft.objects.barrier.KeptCopies;
 import dev.weft.objects.barrier.NativeArrays;
 import dev.weft.objects.barrier.PartType;
 import dev.weft.objects.barrier.Parts;
+import dev.weft.objects.barrier.PatchReports;
 import dev.weft.objects.barrier.Stores;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
@@ -16,6 +17,7 @@ import dev.weft.thread.state.FrameReports;
 import dev.weft.thread.state.FrameUpdates;
 import dev.weft.values.identity.ObjectHeaders;
 import dev.weft.values.object.Reachable;
+import dev.weft.values.patch.Change;
 import dev.weft.values.reflect.QueueLocks;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -31,6 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.DelayQueue;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +84,9 @@ public final class BarrierHooks {
         if (Parts.any() && map != null && !PartType.isIgnored(map)) {
             Parts.listingEntries(map);
         }
+        if (map != null && WriteBarrier.isOn()) {
+            PatchReports.listingEntries(map);
+        }
     }
 
     public static void attachingToField(@Nullable Object shared, @Nullable Object value, long mask) {
@@ -122,6 +128,36 @@ public final class BarrierHooks {
                 : target;
     }
 
+    /** As {@link #changing}, for one element. */
+    public static @Nullable Object changingElement(@Nullable Object array, int index) {
+        return array != null && mayConcern(array, WriteBarrier.threshold)
+                ? Stores.beforeStore(array, index, index + 1, null)
+                : array;
+    }
+
+    /** As {@link #changingTo}, for one element. */
+    public static @Nullable Object changingElementTo(@Nullable Object array, int index, @Nullable Object value) {
+        return array != null && mayConcern(array, WriteBarrier.threshold)
+                ? Stores.beforeStore(array, index, index + 1, value)
+                : array;
+    }
+
+    /** As {@link #changing}, for a tight loop's stores into an array. {@link #indexReports} follows it. */
+    public static @Nullable Object changingElements(@Nullable Object array) {
+        return array != null && mayConcern(array, WriteBarrier.threshold)
+                ? Stores.beforeStore(array, 0, 0, null)
+                : array;
+    }
+
+    /** Gives what the loop must pass to {@link #reportIndex} at each store, or null if it need not. */
+    public static @Nullable Object indexReports(@Nullable Object array) {
+        return array != null && mayConcern(array, WriteBarrier.threshold) ? PatchReports.changingInLoop(array) : null;
+    }
+
+    public static void reportIndex(int index, Object reports) {
+        ((IntConsumer) reports).accept(index);
+    }
+
     public static void stored(@Nullable Object target) {
         if (target != null && mayConcern(target, WriteBarrier.thresholdNow)) {
             Stores.afterStore(target);
@@ -134,6 +170,29 @@ public final class BarrierHooks {
             Stores.before(target);
         }
         return target;
+    }
+
+    /** As {@link #changingByCall}, with the call's first argument and the ordinal of its {@link Change}. */
+    public static @Nullable Object changingAs(@Nullable Object target, @Nullable Object argument, int change) {
+        return target != null && mayConcernCall(target, WriteBarrier.threshold)
+                ? Stores.before(target, Change.of(change), argument, 0)
+                : target;
+    }
+
+    /** The same, for {@link Change#INDEX}. */
+    public static @Nullable Object changingAtIndex(@Nullable Object target, int index) {
+        return target != null && mayConcernCall(target, WriteBarrier.threshold)
+                ? Stores.before(target, Change.INDEX, null, index)
+                : target;
+    }
+
+    /** As {@link #changingByCall}, for a range of an array. */
+    public static @Nullable Object changingRange(@Nullable Object array, int from, int to) {
+        return array != null
+                        && mayConcernCall(array, WriteBarrier.threshold)
+                        && array.getClass().isArray()
+                ? Stores.before(array, from, to)
+                : array;
     }
 
     /** As {@link #changingByCall}, for an argument. The JDK may signal through that, as {@code Collections.addAll} does. */
@@ -157,6 +216,7 @@ public final class BarrierHooks {
     private static @Nullable Object collectingInto(@Nullable Object target) {
         changingByCall(target);
         if (target != null) {
+            PatchReports.collectingInto(target);
             ChangeReports.readingInto(target);
         }
         return target;
@@ -198,6 +258,7 @@ public final class BarrierHooks {
             Parts.changingUnseen();
             ChangeReports.changingUnseen();
             ChangeReports.changingUnknown();
+            PatchReports.changingUnknown();
         }
     }
 
@@ -211,8 +272,7 @@ public final class BarrierHooks {
     /** As {@link #changing}, for a getter that stores the value, which may only be a view that it keeps at hand. */
     public static @Nullable Object changingUnlessView(Object target, @Nullable Object value) {
         if (value != null && mayConcern(target, WriteBarrier.threshold) && PartType.isViewOf(target, value)) {
-            ChangeReports.caching(target);
-            return null;
+            return caching(target);
         }
         return changing(target);
     }
@@ -221,6 +281,9 @@ public final class BarrierHooks {
     public static @Nullable Object caching(@Nullable Object target) {
         if (WriteBarrier.armed != 0 && target != null) {
             ChangeReports.caching(target);
+        }
+        if (target != null && mayConcern(target, WriteBarrier.threshold)) {
+            PatchReports.caching(target);
         }
         return null;
     }
@@ -242,6 +305,13 @@ public final class BarrierHooks {
         stored(last);
         changing(target);
         return target;
+    }
+
+    /** The same, for an array. {@link #indexReports} follows it. */
+    public static @Nullable Object changingElementsInLoop(@Nullable Object array, @Nullable Object last) {
+        stored(last);
+        changingElements(array);
+        return array;
     }
 
     public static @Nullable Object changingTransient(@Nullable Object target) {

@@ -3,6 +3,7 @@ package dev.weft.objects.hooks;
 import dev.weft.ThreadFailedError;
 import dev.weft.model.ThreadId;
 import dev.weft.objects.ObjectSpace;
+import dev.weft.objects.barrier.PatchReports;
 import dev.weft.objects.shared.Constructions;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.objects.shared.Identity;
@@ -67,7 +68,11 @@ public final class Substitutes {
             ScratchCopy.refuse("waits on", identity.ref); // no call can come to notify a copy
             long total = TimeUnit.MILLISECONDS.toNanos(millis) + nanos;
             // A wait of over a century has no limit, and no deadline that could overflow.
-            ObjectSpace.currentDispatch().await(identity.ref, total < 0 || total > Long.MAX_VALUE / 2 ? 0 : total);
+            try {
+                ObjectSpace.currentDispatch().await(identity.ref, total < 0 || total > Long.MAX_VALUE / 2 ? 0 : total);
+            } finally {
+                PatchReports.waited();
+            }
         }
     }
 

@@ -11,6 +11,7 @@ import dev.weft.thread.state.ResidentObject;
 import dev.weft.values.codec.DeferredOrders;
 import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.object.Reachable;
+import dev.weft.values.patch.LargeState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -100,6 +101,9 @@ public final class Identity {
 
     private @Nullable Committed committed;
 
+    /** Null unless it is a plain body that has been saved with a large state. */
+    private @Nullable LargeState largeState;
+
     /** The objects of a table, by identity. */
     private record Listed(ObjectTable table, Set<Object> objects) {}
 
@@ -170,6 +174,7 @@ public final class Identity {
             FrameReports.endingPlain(resident);
         }
         admission = null;
+        largeState = null;
         Consumer<Identity> owed = atEndOfPlain;
         if (owed != null) {
             owed.accept(this);
@@ -309,6 +314,25 @@ public final class Identity {
         if (used != null) {
             used.saved(objects);
         }
+    }
+
+    /** The length of the state that the body was last written as whole, or read from. */
+    public int lengthOfLastWhole() {
+        return tableState == null ? 0 : tableState.length;
+    }
+
+    /** Whether it is plain, and its constructor or its load has ended. */
+    public boolean isPlainAndMade() {
+        ResidentObject resident = plainIn;
+        return isPlain() && resident != null && resident.body() == body && resident.isPlain();
+    }
+
+    public @Nullable LargeState largeState() {
+        return largeState;
+    }
+
+    public void setLargeState(@Nullable LargeState large) {
+        largeState = large;
     }
 
     /** Runs a transaction's save, after which the table of the committed state is still known. */

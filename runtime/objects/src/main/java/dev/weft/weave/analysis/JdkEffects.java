@@ -48,7 +48,7 @@ public final class JdkEffects {
             java/util/(concurrent/)?[\\w$]*(Collection|List|Set|Map|Queue|Deque|Iterator|Entry|KeySetView)|\
             java/util/(Vector|Stack|Hashtable|Dictionary|Properties|Date|Formatter|StringJoiner|\\w*Statistics|\\w*Random)|\
             java/util/concurrent/(Semaphore|CountDownLatch|atomic/(Atomic(?!\\w*Updater)|Long|Double)\\w*)|\
-            java/util/random/.*|java/lang/(StringBuilder|StringBuffer|Appendable|Throwable|\\w*Exception|\\w*Error)|\
+            java/util/random/.*|java/lang/(StringBuilder|StringBuffer|Appendable|Throwable)|[\\w/$]*(Exception|Error)|\
             java/sql/(Date|Time|Timestamp)|java/nio/\\w*Buffer|java/lang/foreign/MemorySegment""");
 
     private static final Pattern READER = Pattern.compile("""
@@ -59,7 +59,7 @@ public final class JdkEffects {
             store|storeToXML|list|arrayOffset|byteSize|mismatch|wait|notify|notifyAll|rewind""");
 
     /** They are named like readers, but write. */
-    private static final Set<String> WRITERS = Names.words("setValue setEmptyValue getThenReset");
+    private static final Set<String> WRITERS = Names.words("setValue setEmptyValue getThenReset ensureCapacity");
 
     private static final Set<String> READS_THAT_MAY_CHANGE =
             Names.words("get getOrDefault next previous forEachRemaining");
@@ -85,6 +85,7 @@ public final class JdkEffects {
     private static final Pattern CONSUMED = Pattern.compile(
             "Ljava/(util/(Random|random/RandomGenerator)|lang/(StringBuilder|StringBuffer|Appendable));");
 
+    private static final String GENERATED_ARRAY = "(Ljava/util/function/IntFunction;)[Ljava/lang/Object;";
     private static final ClassDesc SEGMENT = ClassDesc.of("java.lang.foreign.MemorySegment");
 
     private static final ClassDesc PACKET = ClassDesc.of("java.net.DatagramPacket");
@@ -211,8 +212,10 @@ public final class JdkEffects {
     }
 
     /** Whether the method fills an array that a callback has given it, and returns that. */
-    public static boolean changesResult(String owner, String method) {
-        return owner.startsWith("java/util/stream/") && method.equals("toArray");
+    public static boolean changesResult(String owner, String method, MethodTypeDesc type) {
+        return method.equals("toArray")
+                && (owner.startsWith("java/util/stream/")
+                        || type.descriptorString().equals(GENERATED_ARRAY));
     }
 
     /** Whether the method takes a supplier of containers to fill, which need not be new nor become its result. */

@@ -3,6 +3,7 @@ package dev.weft.weave.rewrite;
 import dev.weft.objects.shared.Use;
 import dev.weft.values.bytecode.Listing;
 import dev.weft.values.bytecode.Operands;
+import dev.weft.values.patch.Change;
 import dev.weft.weave.analysis.CacheStores;
 import dev.weft.weave.analysis.Constructors;
 import dev.weft.weave.analysis.HandOvers;
@@ -66,8 +67,9 @@ final class ChangeSites {
     /** An operand of a call, -1 being the receiver, and its hook. */
     private record Operand(int index, String hook) {}
 
-    /** A store in a tight loop. {@code source} is the instruction that gives its target, if that never varies, or -1. */
-    private record InLoop(int last, int source) {}
+    /** A store in a tight loop. {@code source} is the instruction that gives its target, if that never varies, or -1.
+     * For an array, {@code reports} is the local that has whatever wants to know each index. Otherwise it is -1. */
+    private record InLoop(int last, int source, int reports) {}
 
     private final WovenMethod site;
     private final Map<Integer, InLoop> inLoops = new HashMap<>();
@@ -100,7 +102,9 @@ final class ChangeSites {
 
     /** Whether a method reference must go through a bridge, so that its call is woven. */
     static boolean isWoven(Hierarchy hierarchy, Opcode opcode, String owner, String name, MethodTypeDesc type) {
-        return !operands(hierarchy, opcode, owner, name, type).isEmpty() || JdkEffects.fillsSupplied(owner, type);
+        return !operands(hierarchy, opcode, owner, name, type).isEmpty()
+                || JdkEffects.fillsSupplied(owner, type)
+                || (type.parameterCount() == 1 && JdkEffects.changesResult(owner, name, type));
     }
 
     void before(int index) {
@@ -111,9 +115,16 @@ final class ChangeSites {
         for (InLoop store : loopEntries.getOrDefault(index, List.of())) {
             if (store.source < 0) {
                 site.code.aconst_null();
-            } else {
+            } else if (store.reports < 0) {
                 repeat(store.source);
                 site.hook(CHANGING);
+            } else {
+                repeat(store.source);
+                site.code.dup();
+                site.hook("changingElements");
+                site.code.swap();
+                site.hook("indexReports");
+                site.code.astore(store.reports);
             }
             site.code.astore(store.last);
         }
@@ -147,14 +158,17 @@ final class ChangeSites {
                 }
             }
             case ArrayStoreInstruction store -> {
-                if (store.typeKind() == TypeKind.REFERENCE && !isNew(index) && mayBePart(index, 2)) {
+                boolean isReference = store.typeKind() == TypeKind.REFERENCE && !isNew(index);
+                if (isReference && !inLoops.containsKey(index)) {
+                    // It copies the three operands, and then puts the hook's result beneath them.
+                    site.code.dup_x2().pop().dup2_x1().dup2_x1().pop2().dup_x2();
+                    site.hook("changingElementTo");
+                    site.code.dup_x2().pop().dup2_x2().pop2().swap().dup2_x2().pop2();
+                    onStack = true;
+                    return;
+                }
+                if (isReference && mayBePart(index, 2)) {
                     site.code.dup2_x1().pop2().dup2().swap();
-                    if (!inLoops.containsKey(index)) {
-                        site.hook("changingTo");
-                        site.code.swap().dup2_x2().pop2();
-                        onStack = true;
-                        return;
-                    }
                     site.hook("attachingByStore");
                     site.code.dup_x2().pop();
                 }
@@ -190,7 +204,7 @@ final class ChangeSites {
         inLocals.clear();
         if (site.listing.at(index) instanceof InvokeInstruction call
                 && JdkEffects.changesResult(
-                        call.owner().asInternalName(), call.name().stringValue())) {
+                        call.owner().asInternalName(), call.name().stringValue(), call.typeSymbol())) {
             site.code.dup();
             site.hook("changed");
         }
@@ -300,7 +314,7 @@ final class ChangeSites {
     private void store(int index, TypeKind kind, boolean isElement) {
         String hook = hookOfStore(index);
         InLoop inLoop = inLoops.get(index);
-        if (hook == null || (inLoop != null && inLoop.source >= 0)) {
+        if (hook == null || (inLoop != null && inLoop.source >= 0 && !isElement)) {
             return;
         }
         // The value waits in a local if it is a number. A reference there could make the verifier load its class.
@@ -308,36 +322,75 @@ final class ChangeSites {
         if (spare >= 0) {
             site.code.storeLocal(kind, spare);
         }
-        int above = (spare < 0 ? 1 : 0) + (isElement ? 1 : 0);
-        if (above == 1) {
-            site.code.swap();
-        } else if (above == 2) {
-            site.code.dup2_x1().pop2();
-        }
-        site.code.dup();
-        if (inLoop != null) {
-            Label same = site.code.newLabel();
-            site.code.aload(inLoop.last).if_acmpeq(same).dup().aload(inLoop.last);
-            site.hook("changingInLoop");
-            site.code.astore(inLoop.last).labelBinding(same);
-            if (above == 1) {
-                site.code.swap();
-            } else if (above == 2) {
-                site.code.dup_x2().pop();
-            }
+        if (isElement) {
+            storeElement(inLoop, spare < 0);
         } else {
-            site.hook(hook);
-            site.code.swap();
-            if (above == 1) {
-                site.code.dup2_x1().pop2();
-            } else if (above == 2) {
-                site.code.dup2_x2().pop2();
-            }
-            onStack = true;
+            storeField(hook, inLoop, spare < 0);
         }
+        onStack = inLoop == null;
         if (spare >= 0) {
             site.code.loadLocal(kind, spare);
         }
+    }
+
+    /** The target is on the stack, under the value if that is a reference. */
+    private void storeField(String hook, @Nullable InLoop inLoop, boolean underValue) {
+        if (underValue) {
+            site.code.swap();
+        }
+        if (inLoop != null) {
+            whenTargetDiffers(inLoop);
+            if (underValue) {
+                site.code.swap();
+            }
+            return;
+        }
+        site.code.dup();
+        site.hook(hook);
+        site.code.swap();
+        if (underValue) {
+            site.code.dup2_x1().pop2();
+        }
+    }
+
+    /** The array and the index are on the stack. In a loop they lie under the value, if that is a reference. */
+    private void storeElement(@Nullable InLoop inLoop, boolean underValue) {
+        if (inLoop == null) {
+            site.code.dup2();
+            site.hook("changingElement");
+            site.code.dup_x2().pop();
+            return;
+        }
+        if (underValue) {
+            site.code.dup_x2().pop();
+        }
+        if (inLoop.source < 0) {
+            site.code.swap();
+            whenTargetDiffers(inLoop);
+            site.code.swap();
+        }
+        // The branch is here, and not in a hook, so that the JIT prunes it for each loop that never takes it.
+        Label unreported = site.code.newLabel();
+        site.code.aload(inLoop.reports).ifnull(unreported).dup().aload(inLoop.reports);
+        site.hook("reportIndex");
+        site.code.labelBinding(unreported);
+        if (underValue) {
+            site.code.dup2_x1().pop2();
+        }
+    }
+
+    /** The target is on top of the stack, and stays there. */
+    private void whenTargetDiffers(InLoop inLoop) {
+        Label same = site.code.newLabel();
+        site.code.dup().aload(inLoop.last).if_acmpeq(same).dup().aload(inLoop.last);
+        site.hook(inLoop.reports < 0 ? "changingInLoop" : "changingElementsInLoop");
+        site.code.astore(inLoop.last);
+        if (inLoop.reports >= 0) {
+            site.code.dup();
+            site.hook("indexReports");
+            site.code.astore(inLoop.reports);
+        }
+        site.code.labelBinding(same);
     }
 
     private void planLoop(int head, int end) {
@@ -345,9 +398,10 @@ final class ChangeSites {
         for (int i = head; i <= end; i++) {
             if (CHANGING.equals(hookOfStore(i)) && !site.isNamed(Names.CONSTRUCTOR)) {
                 int source = site.operands.producer(i, 0);
-                InLoop store =
-                        new InLoop(site.newLocal(TypeKind.REFERENCE), isInvariant(source, head, end) ? source : -1);
-                site.code.aconst_null().astore(store.last);
+                InLoop store = new InLoop(
+                        nullLocal(),
+                        isInvariant(source, head, end) ? source : -1,
+                        site.listing.at(i) instanceof ArrayStoreInstruction ? nullLocal() : -1);
                 inLoops.put(i, store);
                 stores.add(store);
             }
@@ -366,6 +420,12 @@ final class ChangeSites {
                 .distinct()
                 .forEach(exit ->
                         loopExits.computeIfAbsent(exit, _ -> new ArrayList<>()).addAll(stores));
+    }
+
+    private int nullLocal() {
+        int local = site.newLocal(TypeKind.REFERENCE);
+        site.code.aconst_null().astore(local);
+        return local;
     }
 
     /** Whether the instruction reads the same value in each round: a local, a field of this, or an element of such. */
@@ -499,7 +559,7 @@ final class ChangeSites {
         }
         if (type.parameterCount() == 1
                 && JdkEffects.changesResult(
-                        call.owner().asInternalName(), call.name().stringValue())) {
+                        call.owner().asInternalName(), call.name().stringValue(), call.typeSymbol())) {
             site.hook("generating");
         }
         if (JdkEffects.invokes(call.owner().asInternalName(), call.name().stringValue())) {
@@ -530,7 +590,7 @@ final class ChangeSites {
             } else {
                 site.code.aload(slots[operand.index]);
             }
-            site.hook(hookOfCall(call, operand));
+            site.hook(withPlace(call, operand, hookOfCall(call, operand), slots));
             if (!ONLY_BEFORE.contains(operand.hook)) {
                 inLocals.add(site.newLocal(TypeKind.REFERENCE));
                 site.code.astore(inLocals.getLast());
@@ -540,6 +600,29 @@ final class ChangeSites {
             attachArguments(index, call, operands.getFirst().index, slots);
         }
         site.loadArguments(type, slots);
+    }
+
+    /** If the call tells where it changes the operand, this loads that, and gives the hook that takes it. */
+    private String withPlace(InvokeInstruction call, Operand operand, String hook, int[] slots) {
+        String owner = call.owner().asInternalName();
+        String name = call.name().stringValue();
+        Change change = hook.equals(BY_CALL) ? Change.of(owner, name, call.typeSymbol()) : Change.UNKNOWN;
+        if (change == Change.INDEX) {
+            site.code.iload(slots[0]);
+            return "changingAtIndex";
+        } else if (change != Change.UNKNOWN) {
+            (slots.length == 0 ? site.code.aconst_null() : site.code.aload(slots[0])).loadConstant(change.ordinal());
+            return "changingAs";
+        } else if (!hook.equals(ARGUMENT)) {
+            return hook;
+        } else if (owner.equals("java/lang/System") && name.equals("arraycopy") && operand.index == 2) {
+            site.code.iload(slots[3]).dup().iload(slots[4]).iadd();
+            return "changingRange";
+        } else if (owner.equals("java/util/Arrays") && Names.matches(name, "fill|sort") && slots.length > 2) {
+            site.code.iload(slots[1]).iload(slots[2]);
+            return "changingRange";
+        }
+        return hook;
     }
 
     /** Where the JDK may block between its stores, a save must know what it is filling. An inherited method may call an override. */

@@ -2,6 +2,7 @@ package dev.weft.weave.plain;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.weave.analysis.JdkEffects;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.plain.Effect.Gives;
 import dev.weft.weave.plain.Effect.Trait;
@@ -215,6 +216,12 @@ class JdkMethodsTest {
             if (!effect.changed().contains(i) && !before.get(i).equals(after.get(i))) {
                 wrong.add(method + " changes operand " + i);
             }
+            boolean isCollection = operands.get(i) instanceof Collection || operands.get(i) instanceof Map;
+            boolean changes = (isCollection && effect.changed().contains(i))
+                    || !before.get(i).equals(after.get(i));
+            if (changes && !isReported(type, method, isStatic ? i : i - 1)) {
+                wrong.add(type.getName() + ": " + method + " changes operand " + i + " unseen by the write barrier");
+            }
         }
         if (effect.gives() == Gives.NEW || effect.gives() == Gives.FIXED || effect.gives() == Gives.VALUE) {
             boolean isFilled = effect.changed().contains(operands.indexOf(result));
@@ -225,6 +232,18 @@ class JdkMethodsTest {
                 wrong.add(method + " gives what can change");
             }
         }
+    }
+
+    /** A large state is saved by what the barrier reports, which goes by rules of its own. The receiver is parameter -1. */
+    private static boolean isReported(Class<?> type, Method method, int parameter) {
+        String owner = Names.of(Names.desc(type));
+        if (JdkEffects.mayBeStatistics(
+                parameter < 0 ? owner : Names.of(Names.desc(method.getParameterTypes()[parameter])))) {
+            return true;
+        }
+        return parameter < 0
+                ? JdkEffects.isChangeable(owner) && JdkEffects.changesReceiver(method.getName())
+                : JdkEffects.changesArgument(owner, method.getName(), Names.type(method), parameter);
     }
 
     @SuppressWarnings("unchecked")

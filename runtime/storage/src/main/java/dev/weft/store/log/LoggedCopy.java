@@ -134,6 +134,11 @@ final class LoggedCopy implements Store.Copy {
     }
 
     @Override
+    public byte[] patch(Ref ref, byte[] patch, long round) {
+        return made(maker.patch(toChange(), shard, state.stamp + 1, round, ref, patch), null);
+    }
+
+    @Override
     public byte[] write(Ref ref, byte @Nullable [] value, long after, long round) {
         return made(maker.write(toChange(), shard, state.stamp + 1, after, round, ref, value), value);
     }

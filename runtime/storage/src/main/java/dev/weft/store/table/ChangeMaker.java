@@ -7,6 +7,7 @@ import dev.weft.store.delta.Edits;
 import dev.weft.store.delta.Rope;
 import dev.weft.store.delta.Slice;
 import dev.weft.wire.Bytes;
+import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,17 @@ public final class ChangeMaker {
         }
         cursor.edit(stamp, record, record.length - edits.size(), record.length);
         return record;
+    }
+
+    /** A key that has no value, or a patch that does not fit it, is an IllegalArgumentException. */
+    public byte[] patch(Table table, int shard, long stamp, long round, Ref ref, byte[] patch) {
+        if (!cursor.seek(table, ref)) {
+            throw new IllegalArgumentException(ref + " has no value to patch");
+        }
+        long version = cursor.version();
+        cursor.patch(stamp, new In(patch));
+        begin(ref.bytes()).raw(patch, 0, patch.length);
+        return end(Change.PATCH, shard, stamp, version, round, 0);
     }
 
     /** Sets the value, or with null deletes it. The record is the difference from the last value, if that is shorter. */

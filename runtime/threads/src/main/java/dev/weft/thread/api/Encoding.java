@@ -1,6 +1,7 @@
 package dev.weft.thread.api;
 
 import dev.weft.model.Draft;
+import dev.weft.model.PatchedState;
 import dev.weft.model.StateDiff;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -13,6 +14,14 @@ public interface Encoding {
 
     /** As {@link #save}, while other threads may be changing the body. It throws no refusal. Null if only a save will do. */
     default @Nullable Draft maybeDraft(Object body, byte[] last) {
+        return null;
+    }
+
+    /**
+     * For the holder of a large plain body: what must be appended to its stored state, which is given. That is empty if nothing has
+     * changed. It throws no refusal. Null if only a save will do.
+     */
+    default @Nullable Draft maybePatch(Object body, PatchedState stored) {
         return null;
     }
 

@@ -311,7 +311,7 @@ public final class BodyMaker {
 
     /** Whether the new body is saved or undone with the hold that deleted the old one. That may be releasing just now. */
     private static boolean joinsDeletingHold(ThreadSegment segment, ResidentObject resident) {
-        if (!resident.isDeletedInHold() && resident.state() == null) {
+        if (!resident.isDeletedInHold() && !resident.hasState()) {
             return false;
         }
         boolean[] joins = {false};

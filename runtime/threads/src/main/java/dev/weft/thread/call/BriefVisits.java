@@ -79,7 +79,9 @@ public final class BriefVisits {
      */
     public @Nullable BriefVisit maybeOpen(BriefCall call, Ref ref, int shard, byte[] request, RecordSet deps) {
         ResidentObject resident = residents.get(shard, ref);
-        if (!isOpen(ref, shard) || !isFree(resident)) {
+        if (!isOpen(ref, shard)
+                || !isFree(resident)
+                || (resident != null && resident.stateLength() > MOST_STATE_BYTES)) {
             return null;
         }
         byte[] state = resident != null ? resident.state() : residents.stored(ref, shard, MOST_STATE_BYTES);

@@ -55,13 +55,13 @@ public final class DirectoryOps {
         Intent pending;
         try (var _ = local.loop.lock()) {
             Intent intent = othersIntent(segment, resident);
-            pending = intent != null && (intent.after() != null) != resident.existsFor(segment) ? intent : null;
+            pending = intent != null && intent.deletes() == resident.existsFor(segment) ? intent : null;
         }
         if (pending != null && decisions.hasCommitted(segment, pending.decision())) {
             try (var _ = local.loop.lock()) {
                 Intent last = othersIntent(segment, resident);
                 if (last != null && last.decision().equals(pending.decision())) {
-                    return last.after() != null;
+                    return !last.deletes();
                 }
             }
         }

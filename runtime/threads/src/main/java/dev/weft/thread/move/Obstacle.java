@@ -44,10 +44,8 @@ public record Obstacle(@Nullable ThreadSegment thread, String why) {
             }
             uses += 1 + resident.queueLength();
         }
-        boolean isQuiet = resident.users() == uses
-                && resident.hasOnlyItsHold()
-                && resident.body() != null
-                && resident.state() != null;
+        boolean isQuiet =
+                resident.users() == uses && resident.hasOnlyItsHold() && resident.body() != null && resident.hasState();
         return isQuiet ? null : IN_USE;
     }
 

@@ -25,8 +25,8 @@ public final class Growth {
      * call's changes are marked as saved. What a load adds is refused last, since the object cannot be read without it.
      */
     public static void requireRoom(LocalMember local, ResidentObject resident, byte[] state) {
-        byte[] last = resident.state();
-        long more = last == null ? state.length : state.length - last.length;
+        boolean isNew = !resident.hasState();
+        long more = (long) state.length - resident.stateLength();
         if (more > 0 && resident.making() == Making.LOADING) {
             String node = local.shards().room().nodeWithoutRoomToLoad(resident.shard, more);
             if (node != null) {
@@ -35,18 +35,20 @@ public final class Growth {
                         node);
             }
         } else if (more > 0) {
-            String node =
-                    local.shards().room().nodeWithout(resident.shard, more + toLeave(resident.ref, last == null, more));
+            String node = local.shards().room().nodeWithout(resident.shard, more + toLeave(resident.ref, isNew, more));
             if (node != null) {
-                throw refusal(
-                        resident.ref + (last == null ? " cannot be made" : " cannot grow by " + more + " bytes"), node);
+                throw refusal(resident.ref + (isNew ? " cannot be made" : " cannot grow by " + more + " bytes"), node);
             }
         }
     }
 
     /** Whether {@link #requireRoom} would let one state of a loaded object replace the other. */
     public static boolean hasRoom(LocalMember local, Ref ref, int shard, byte[] last, byte[] state) {
-        long more = (long) state.length - last.length;
+        return hasRoom(local, ref, shard, (long) state.length - last.length);
+    }
+
+    /** The same, for a state that grows by so many bytes. */
+    public static boolean hasRoom(LocalMember local, Ref ref, int shard, long more) {
         return more <= 0 || local.shards().room().nodeWithout(shard, more + toLeave(ref, false, more)) == null;
     }
 

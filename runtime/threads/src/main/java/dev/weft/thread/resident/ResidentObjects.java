@@ -177,13 +177,10 @@ public final class ResidentObjects {
         if (!resident.removeUser()) {
             return;
         }
-        if (resident.loan().isBorrowed()
-                || resident.isDiscarded()
-                || resident.body() == null
-                || resident.state() == null) {
+        if (resident.loan().isBorrowed() || resident.isDiscarded() || resident.body() == null || !resident.hasState()) {
             leaveForGood(resident);
         } else if (resident.retention() != Retention.ALWAYS) {
-            keepOrDrop(resident, resident.state().length);
+            keepOrDrop(resident, resident.stateLength());
         }
     }
 
@@ -240,7 +237,7 @@ public final class ResidentObjects {
     public static boolean isAtRest(ResidentObject resident) {
         return resident.users() == 0
                 && isAsGoodAsItsSave(resident)
-                && resident.storedState() != null
+                && resident.isStoredAsWritten()
                 && resident.hasOnlyItsHold()
                 && !resident.loan().isBorrowed();
     }
@@ -254,7 +251,7 @@ public final class ResidentObjects {
     public boolean mayBeLoadedInPlaceOfUndoing(ResidentObject resident) {
         return resident.users() == 1
                 && isAsGoodAsItsSave(resident)
-                && resident.state() != null
+                && resident.hasState()
                 && resident.kept() == null
                 && resident.sharedHold() == null
                 && !resident.hasTakeBacks()
@@ -300,10 +297,9 @@ public final class ResidentObjects {
 
     private int heapBytes(ResidentObject resident) {
         Object body = resident.body();
-        byte[] state = resident.state();
-        return body == null || state == null || state.length >= SLIGHT_BYTES
+        return body == null || !resident.hasState() || resident.stateLength() >= SLIGHT_BYTES
                 ? SLIGHT_BYTES
-                : app.lifecycle().heapBytes(body, SLIGHT_BYTES) + state.length + OVERHEAD_BYTES;
+                : app.lifecycle().heapBytes(body, SLIGHT_BYTES) + resident.stateLength() + OVERHEAD_BYTES;
     }
 
     private void shrink(IdleObjects list, long limit, ResidentObject newest) {

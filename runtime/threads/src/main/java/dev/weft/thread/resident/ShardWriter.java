@@ -3,6 +3,7 @@ package dev.weft.thread.resident;
 import dev.weft.model.Ref;
 import dev.weft.replication.Shards;
 import dev.weft.store.delta.Edits;
+import dev.weft.store.delta.Patch;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.change.StoredValue;
 import dev.weft.thread.records.RecordSet;
@@ -79,6 +80,15 @@ public final class ShardWriter {
         }
         exports.beforeWrite(shard, ref);
         return wrote(ref, local.shards().edit(shard, ref, edits, local.membership.round()), null, followed);
+    }
+
+    /** As {@link #write}, by a {@link Patch} of the value that the key holds. */
+    public @Nullable RecordSet patch(int shard, Ref ref, byte[] patch, RecordSet followed) {
+        if (!sets.follow(shard, followed, RecordSets.LARGE_BOUND)) {
+            return null;
+        }
+        exports.beforeWrite(shard, ref);
+        return wrote(ref, local.shards().patch(shard, ref, patch, local.membership.round()), null, followed);
     }
 
     /** Writes a key that also has private writes. The record is whole, since a rescue may bring it back without those. */

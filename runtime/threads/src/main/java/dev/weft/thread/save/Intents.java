@@ -40,9 +40,11 @@ public final class Intents {
         holder.await(() -> Snapshots.claim(holder, resident));
         try {
             saves.restorer.lateChanges.encoding(holder, resident);
-            byte[] after = resident.body() == null ? null : saves.tentative(holder, resident, resident.state());
-            Snapshots.thaw(resident);
-            write(holder, resident, after);
+            if (!Patches.mayServe(resident) || !saves.patches.tryToPrepare(holder, resident, hold)) {
+                byte[] after = resident.body() == null ? null : saves.tentative(holder, resident, resident.state());
+                Snapshots.thaw(resident);
+                write(holder, resident, after);
+            }
             try (var _ = local.loop.lock()) {
                 hold.countOperations(-1); // before the next saver looks, or that would leave the intent to the holder
             }
@@ -58,10 +60,10 @@ public final class Intents {
         // A call without the monitor may yet save a value that the holder has since overwritten with the old one.
         if (last == null
                 ? resident.sharedHold() == null && Arrays.equals(after, resident.state())
-                : Arrays.equals(after, last.after())) {
+                : last.patch() == null && Arrays.equals(after, last.after())) {
             return;
         }
-        transaction.countBytes(resident.ref, length(after) - length(last == null ? null : last.after()));
+        transaction.countBytes(resident.ref, length(after) - (last == null ? 0 : last.weight()));
         if (last == null) {
             transaction.addChanged(resident);
         }
@@ -74,11 +76,18 @@ public final class Intents {
 
     /** Under the lock: commits the object's intent, if that needs no wait. The record is then the object's set. */
     public boolean tryToCommit(ThreadSegment holder, ResidentObject resident, @Nullable Intent intent) {
-        if (resident.saver() != null || (intent != null && !saves.tryToWrite(holder, resident, intent.after()))) {
+        if (resident.saver() != null || (intent != null && !tryToWrite(holder, resident, intent))) {
             return false;
         }
         committed(resident);
         return true;
+    }
+
+    private boolean tryToWrite(ThreadSegment holder, ResidentObject resident, Intent intent) {
+        PatchWrite patch = PatchWrite.maybeSettling(resident, intent, true);
+        return patch != null
+                ? saves.tryToWrite(holder, resident, patch)
+                : saves.tryToWrite(holder, resident, intent.after());
     }
 
     /** Replaces the object's intent, if it has one, by the state that the transaction's end gives it. */
@@ -87,7 +96,10 @@ public final class Intents {
         try {
             Snapshots.thaw(resident);
             Intent intent = hold.intent();
-            if (intent != null) {
+            PatchWrite patch = intent == null ? null : PatchWrite.maybeSettling(resident, intent, commits);
+            if (patch != null) {
+                settler.await(saves.writing(settler, resident, patch));
+            } else if (intent != null) {
                 saves.write(settler, resident, commits ? intent.after() : resident.state(), null);
             }
             if (commits) {

@@ -94,8 +94,8 @@ public final class Restorer {
             resident.beginUndoingHold(saver);
             voiding(resident);
         }
-        boolean deleted = resident.isDeletedInHold() || (resident.kept() != null && resident.state() == null);
-        if (!deleted) {
+        boolean deleted = resident.isDeletedInHold() || (resident.kept() != null && !resident.hasState());
+        if (!deleted && !hasUndoneTouched(saver, resident)) {
             restore(saver, resident, UnsavedChanges::toUndoWithHold);
         }
         try (var _ = local.loop.lock()) {
@@ -112,6 +112,19 @@ public final class Restorer {
                 }
             }
         }
+    }
+
+    /** The short way for a large plain object. Nobody else has changes there, and no object is replaced, so no thread is affected. */
+    private boolean hasUndoneTouched(ThreadSegment saver, ResidentObject resident) {
+        Object body = resident.body();
+        if (body == null || !Patches.mayServe(resident)) {
+            return false;
+        }
+        Snapshots.freeze(saver, resident);
+        boolean anyHoldsParts = framesOf(resident).stream().anyMatch(frame -> frame.held() != 0);
+        return resident.isPlain()
+                && ContainerUpdates.of(resident).isEmpty()
+                && app.undoing().tryToUndoTouched(body, resident.patchedState(), !anyHoldsParts);
     }
 
     private static void failUsersOfNewBody(ThreadSegment saver, ResidentObject resident) {

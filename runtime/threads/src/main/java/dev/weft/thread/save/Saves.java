@@ -56,6 +56,7 @@ public final class Saves {
     private final ShardWriter writer;
     private final Loans loans;
     final Restorer restorer;
+    final Patches patches;
     private final Kind release = new Release();
     private boolean congested;
 
@@ -72,6 +73,7 @@ public final class Saves {
         this.writer = writer;
         this.loans = loans;
         this.restorer = restorer;
+        patches = new Patches(local, app, this);
     }
 
     /** The holder leaves the monitor, or waits. */
@@ -81,7 +83,10 @@ public final class Saves {
             return;
         }
         if ((resident.touchedBy(segment) != 0 || resident.tasks() != null) && resident.maySave(segment)) {
-            if (!LoneRelease.tryToSave(this, local, app, segment, resident)) {
+            boolean isSaved = Patches.mayServe(resident)
+                    ? patches.tryToRelease(segment, resident)
+                    : LoneRelease.tryToSave(this, local, app, segment, resident);
+            if (!isSaved) {
                 save(segment, resident, release);
             }
             for (Frame frame = segment.frame(); frame != null; frame = frame.outer) {
@@ -420,14 +425,26 @@ public final class Saves {
         return new Write(segment, resident, state, null);
     }
 
+    BooleanSupplier writing(ThreadSegment segment, ResidentObject resident, PatchWrite patch) {
+        return new Write(segment, resident, patch);
+    }
+
     /** Under the lock, for a holder that need not be running. Writes the state unless that would take a wait or a large copy. */
     boolean tryToWrite(ThreadSegment holder, ResidentObject resident, byte @Nullable [] state) {
+        return (state == null || state.length <= Bytes.HUGE)
+                && takesWrite(resident)
+                && new Write(holder, resident, state, null).append();
+    }
+
+    boolean tryToWrite(ThreadSegment holder, ResidentObject resident, PatchWrite patch) {
+        return takesWrite(resident) && new Write(holder, resident, patch).append();
+    }
+
+    private boolean takesWrite(ResidentObject resident) {
         return !resident.loan().isBorrowed()
-                && (state == null || state.length <= Bytes.HUGE)
                 && local.serves(resident.shard)
                 && !local.hasLeaseLapsed()
-                && writer.takesWrites(resident.shard)
-                && new Write(holder, resident, state, null).append();
+                && writer.takesWrites(resident.shard);
     }
 
     /** A step: done once the record is in the log or on its way there, saved or not. A null state deletes. */
@@ -443,6 +460,9 @@ public final class Saves {
         /** A huge state's stored form. It is a copy, so it is made before the lock is taken. */
         private final byte @Nullable [] stored;
 
+        /** If there is one, it stands for all of those. */
+        private @Nullable PatchWrite patch;
+
         private long deadline;
         private boolean followsTooMuch;
 
@@ -453,6 +473,11 @@ public final class Saves {
             this.intent = intent;
             this.value = intent == null ? state : intent.toBytes(state);
             this.stored = value != null && value.length > Bytes.HUGE ? StoredValue.of(value) : null;
+        }
+
+        Write(ThreadSegment segment, ResidentObject resident, PatchWrite patch) {
+            this(segment, resident, null, null);
+            this.patch = patch;
         }
 
         @Override
@@ -487,9 +512,12 @@ public final class Saves {
 
         /** False if the log lacks too many of the records that this one follows. */
         private boolean append() {
-            RecordSet record = stored == null && value != null
-                    ? writer.change(resident.shard, resident.ref, resident.storedState(), value, resident.deps())
-                    : writer.write(resident.shard, resident.ref, stored, resident.deps());
+            RecordSet record = patch != null
+                    ? writer.patch(resident.shard, resident.ref, patch.steps(), resident.deps())
+                    : stored == null && value != null
+                            ? writer.change(
+                                    resident.shard, resident.ref, resident.storedState(), value, resident.deps())
+                            : writer.write(resident.shard, resident.ref, stored, resident.deps());
             if (record == null) {
                 return false;
             }
@@ -501,6 +529,10 @@ public final class Saves {
         }
 
         private void written() {
+            if (patch != null) {
+                patch.written(resident);
+                return;
+            }
             KeptHold hold = resident.kept();
             if (hold == null || !Arrays.equals(state, resident.state())) {
                 resident.frames.countSave();

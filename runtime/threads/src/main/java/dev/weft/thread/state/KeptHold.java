@@ -20,6 +20,7 @@ public final class KeptHold {
     /** The holder is loading the body, and has changed nothing yet. Its saves are ordinary ones. Only the holder uses this. */
     boolean reloading;
 
+    private boolean isPatched;
     private boolean committed;
     private boolean aborted;
 
@@ -56,7 +57,7 @@ public final class KeptHold {
         return resident.kept != null
                 && resident.holder != segment
                 && resident.maker() != segment
-                && (resident.state() == null || resident.isDeletedInHold());
+                && (!resident.hasState() || resident.isDeletedInHold());
     }
 
     /** What a transaction keeps in the heap for the object, if any does. The body is taken to be as large as its state. */
@@ -65,8 +66,8 @@ public final class KeptHold {
         if (hold == null) {
             return 0;
         }
-        long before = length(resident.state());
-        long after = hold.intent == null ? 0 : length(hold.intent.after());
+        long before = resident.stateLength();
+        long after = hold.intent == null ? 0 : hold.intent.weight();
         return before + after + Math.max(before, after) + length(hold.stored);
     }
 
@@ -79,14 +80,27 @@ public final class KeptHold {
         return intent;
     }
 
-    /** The intent as it is stored. */
-    byte @Nullable [] stored() {
-        return stored;
+    /** The intent as it is stored, or else an equivalent. That is so for one with a patch. */
+    byte @Nullable [] stored(byte @Nullable [] committed) {
+        return stored != null || intent == null ? stored : intent.toBytes(committed);
     }
 
     public void wrote(@Nullable Intent written, byte @Nullable [] value) {
         intent = written;
         stored = written == null ? null : value;
+    }
+
+    /** The object was in the heap before the transaction came, and its changes are patches. */
+    public void markPatched() {
+        isPatched = true;
+    }
+
+    /** Of {@link #heapBytes}, what would not be in the heap without the transaction. */
+    public static long addedHeapBytes(ResidentObject resident) {
+        KeptHold hold = resident.kept;
+        return hold == null || !hold.isPatched || hold.stored != null
+                ? heapBytes(resident)
+                : hold.intent == null ? 0 : hold.intent.weight();
     }
 
     public void countOperations(int change) {

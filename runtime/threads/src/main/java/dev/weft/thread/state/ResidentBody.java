@@ -74,7 +74,7 @@ public abstract sealed class ResidentBody extends ResidentHold permits ResidentR
 
     /** Whether the object exists, as its holder sees it. */
     public final boolean exists() {
-        return resident().state() != null && !(deletedInHold && (body == null || making == Making.CONSTRUCTING));
+        return resident().hasState() && !(deletedInHold && (body == null || making == Making.CONSTRUCTING));
     }
 
     /** The same for that thread. A transaction sees what it has made or deleted, and others do not. */
@@ -84,7 +84,7 @@ public abstract sealed class ResidentBody extends ResidentHold permits ResidentR
         }
         return holder == segment
                 ? exists() || (body != null && making != Making.CONSTRUCTING)
-                : resident().state() != null;
+                : resident().hasState();
     }
 
     /** Whether the body is finished, and proved to be changed by nobody but its monitor's holder; see {@code docs/internals/proof.md}. */
@@ -159,7 +159,7 @@ public abstract sealed class ResidentBody extends ResidentHold permits ResidentR
 
     /** Comes before {@link #dropBody}. */
     public final void deleteInHold() {
-        deletedInHold = resident().state() != null;
+        deletedInHold = resident().hasState();
     }
 
     /**

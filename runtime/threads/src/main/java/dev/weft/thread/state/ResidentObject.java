@@ -92,7 +92,7 @@ public final class ResidentObject extends ResidentSaver {
                 && maker() == null
                 && tasks == null
                 && kept == null
-                && locks == null
+                && (locks == null || isPlain())
                 && laterChanges == null
                 && !discarded
                 && !isDeletedInHold()

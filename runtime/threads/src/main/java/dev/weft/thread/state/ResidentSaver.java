@@ -54,11 +54,11 @@ public abstract sealed class ResidentSaver extends ResidentRecords permits Resid
     /** False while the object is under construction or deleted, and for a thread that was called back from its own save or load. */
     public final boolean maySave(ThreadSegment segment) {
         ThreadSegment busy = saver;
-        if (state() == null && busy != null && busy != segment) {
+        if (!hasState() && busy != null && busy != segment) {
             // A constructor's task may be just too late for the constructor's save.
             segment.await(() -> saver == null || resident().sleep(segment));
         }
-        return state() != null
+        return hasState()
                 && body() != null
                 && busy != segment
                 && making() != Making.CONSTRUCTING

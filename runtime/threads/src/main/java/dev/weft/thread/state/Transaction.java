@@ -188,8 +188,8 @@ public final class Transaction {
     }
 
     /** The size of its states: those that it has changed, or all if each were like this one. */
-    public long likelyBytes(byte @Nullable [] state) {
-        return Math.max(bytes, state == null ? 0 : (long) objects * state.length);
+    public long likelyBytes(int stateLength) {
+        return Math.max(bytes, (long) objects * stateLength);
     }
 
     /** The object gets its first intent. */

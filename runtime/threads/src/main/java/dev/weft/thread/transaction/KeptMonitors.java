@@ -128,6 +128,6 @@ public final class KeptMonitors {
     }
 
     private static boolean mayHaveChanged(ThreadSegment segment, ResidentObject resident) {
-        return resident.touchedBy(segment) != 0 || (resident.state() == null && !TransactionKeys.isId(resident.ref));
+        return resident.touchedBy(segment) != 0 || (!resident.hasState() && !TransactionKeys.isId(resident.ref));
     }
 }

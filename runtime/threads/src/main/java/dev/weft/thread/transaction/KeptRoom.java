@@ -27,7 +27,7 @@ public final class KeptRoom {
 
     /** Comes before the transaction takes the object's monitor. Without the lock. */
     void require(Transaction transaction, ResidentObject resident) {
-        if (transaction.likelyBytes(resident.state()) < SMALL_BYTES) {
+        if (transaction.likelyBytes(resident.stateLength()) < SMALL_BYTES) {
             return;
         }
         try (var _ = local.loop.lock()) {
@@ -41,7 +41,7 @@ public final class KeptRoom {
 
     /** An operation of a transaction has ended in the object. Under the lock. */
     void used(ResidentObject resident) {
-        bytesUntilCount -= KeptHold.heapBytes(resident);
+        bytesUntilCount -= KeptHold.addedHeapBytes(resident);
     }
 
     private boolean hasRoom() {

@@ -97,7 +97,7 @@ public final class Settlements {
         Intent intent = hold.intent();
         if (!commits) {
             hold.markAborted();
-            boolean wasMade = resident.state() == null && resident.body() != null;
+            boolean wasMade = !resident.hasState() && resident.body() != null;
             return intent == null
                     && resident.heldTouched() == 0
                     && !resident.holdIsExposed()

@@ -11,8 +11,8 @@ public final class Tag {
     static final int NULL = 0;
     static final int FALSE = 1;
     static final int TRUE = 2;
-    static final int INT = 3;
-    static final int LONG = 4;
+    public static final int INT = 3;
+    public static final int LONG = 4;
     public static final int STRING = 5;
     public static final int SAME_STRING = 6;
     public static final int SAME_OBJECT = 7;
@@ -21,8 +21,17 @@ public final class Tag {
     /** Before an object: its identity hash code. */
     public static final int HASHED = 9;
 
-    /** The tags from here to {@link #HOLDS_COPIES} are kept for stable object numbers and patches. */
-    public static final int FIRST_RESERVED = 10;
+    /** After a graph: a patch begins, and with it a new list of long strings. */
+    public static final int PATCH = 10;
+
+    /** In a patch: some bytes of an object's head are replaced. */
+    public static final int HEAD_CHANGE = 11;
+
+    /** In a patch: some of an object's parts are replaced. */
+    public static final int PARTS_CHANGE = 12;
+
+    /** The tags from here to {@link #HOLDS_COPIES} are not in use. */
+    public static final int FIRST_RESERVED = 13;
 
     /** Before a callback: a list after the graph names the objects that it holds in place of originals. */
     public static final int HOLDS_COPIES = 15;

@@ -37,6 +37,22 @@ public final class GraphNumbering {
                 .toArray();
     }
 
+    /** The object's number, or -1. */
+    public int find(Object value) {
+        return objects.find(value);
+    }
+
+    public int typeCount() {
+        return types.size();
+    }
+
+    /** Keeps only the first so many objects and types, and no long string. */
+    public void forgetSince(int objectCount, int typeCount) {
+        objects.truncate(objectCount);
+        types.truncate(typeCount);
+        strings = null;
+    }
+
     public int objectCount() {
         return objects.size();
     }

@@ -1,6 +1,7 @@
 package dev.weft.values.graph;
 
 import dev.weft.RefusedError;
+import dev.weft.model.PatchedState;
 import dev.weft.values.codec.DeferredOrders;
 import dev.weft.values.codec.GraphNode;
 import dev.weft.values.codec.ReadContext;
@@ -169,7 +170,7 @@ final class GraphReader implements Settling.Graph {
         if (!Tag.isKnownVersion(version)) {
             throw new RefusedError(
                     "cannot read a value in format " + version + ": this version of Weft knows up to format "
-                            + Tag.VERSION + ". Run the newer Weft that wrote it");
+                            + PatchedState.FORMAT + ". Run the newer Weft that wrote it");
         }
         @Nullable Object[] roots = parts(in.count());
         walk(root.begin(RootsCodec.INSTANCE, roots, roots));

@@ -379,6 +379,12 @@ final class GraphWriter implements WriteContext {
         }
     }
 
+    private void checkedKeysOrHolderIf(boolean condition) {
+        if (listener != null && condition) {
+            listener.checkedKeysOrHolder();
+        }
+    }
+
     /** Negative if the object is met for the first time. */
     private int numberOf(Object value) {
         int number = numbering.numberOfObject(value);
@@ -388,7 +394,7 @@ final class GraphWriter implements WriteContext {
 
     /** The codec that writes an object which may be a constant, or has transient fields. */
     private TypeCodec inspect(Object value, ObjectCodec plain) {
-        unrepeatableIf(isDetached && plain.mayBeSentinel()); // whether it is one depends on what holds it
+        checkedKeysOrHolderIf(isDetached && plain.mayBeSentinel()); // whether it is one depends on what holds it
         TypeCodec codec = constants.codecOf(value, plain, top);
         if (codec instanceof ObjectCodec object && object.dropsFields() && purpose != Purpose.COMPARISON) {
             if (purpose == Purpose.STATE) {
@@ -451,8 +457,10 @@ final class GraphWriter implements WriteContext {
         } else {
             out.varint((long) Tag.FIRST_TYPE + type);
         }
+        int headAt = out.size();
         @Nullable Object[] parts = writeHead(value, codec);
         if (listener != null) {
+            listener.head(value, codec, out.array(), headAt, parts);
             listener.opened(codec, type, parts.length);
         }
         need(parts.length);
@@ -494,7 +502,7 @@ final class GraphWriter implements WriteContext {
     private TableChecksum.@Nullable Sums maybeSums(Object table) {
         // Each link of a linked map may be a map itself, and to list them all would take quadratic time.
         boolean isLink = top.codec().is(TypeCodec.TABLE) && top.value().getClass() == table.getClass();
-        unrepeatableIf(isLink);
+        checkedKeysOrHolderIf(isLink);
         var sums = isLink ? null : TableChecksum.maybeOfLive(table, this::maybeCopy, this::mayChangePlace);
         // The copy that was searched lacks its transient fields, so it may miss keys that the table finds.
         return sums != null && sums.misses() != 0 && needsRebuilding(table)
@@ -521,7 +529,7 @@ final class GraphWriter implements WriteContext {
     /** Tables whose keys lead to each other would each copy the whole graph, so the copies have an allowance. */
     private @Nullable Object maybeCopy(Object table) {
         boolean isSpent = copiedBytes > FREELY_COPIED_BYTES + 2L * out.size() && !(isDetached && copiedBytes < limit);
-        unrepeatableIf(isSpent);
+        checkedKeysOrHolderIf(isSpent);
         byte[] bytes = isSpent ? null : graphs.encode(table, Hashes.ALL).bytes();
         if (bytes == null) {
             return null;
@@ -571,10 +579,23 @@ final class GraphWriter implements WriteContext {
             mutable += stride;
         }
         if (mutable < parts.length) {
-            unrepeatableIf(true);
+            checkedKeysOrHolderIf(true);
             if (!codecs.partsMayBeLocked()) {
-                DistinctKeys.require(parts, first, stride);
+                requireOrExcuse(parts, first, stride);
             }
+        }
+    }
+
+    private void requireOrExcuse(@Nullable Object[] parts, int first, int stride) {
+        try {
+            DistinctKeys.require(parts, first, stride);
+        } catch (ValueException e) {
+            if (listener == null || !listener.excusesEqualKeys()) {
+                throw e;
+            }
+            DistinctKeys.excuse(IntStream.iterate(first, at -> at < parts.length, at -> at + stride)
+                    .<@Nullable Object>mapToObj(at -> parts[at])
+                    .toList());
         }
     }
 

@@ -22,6 +22,11 @@ public final class PartWriter {
         return writer.writeHead(value, codec);
     }
 
+    /** Writes only what the codec does: the head without its length, and without the sums that a table's ends with. */
+    public @Nullable Object[] writeWithoutSums(Object value, TypeCodec codec) {
+        return codec.write(value, writer);
+    }
+
     /** Writes the value with all its parts. */
     public void write(@Nullable Object value) {
         writer.writeDetached(value);

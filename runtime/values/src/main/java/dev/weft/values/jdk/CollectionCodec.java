@@ -86,6 +86,11 @@ public class CollectionCodec extends TypeCodec {
         }
     }
 
+    /** Whether a state has the hashes of a hash collection's keys, if those are every {@code stride}th part from {@code first} on. */
+    public static boolean needsSavedHashes(@Nullable Object[] parts, int first, int stride) {
+        return SavedHashes.areNeeded(parts, first, stride);
+    }
+
     /**
      * Whether two collections with equal contents also have their keys under the same hashes. They may not if a key is a shared
      * object, which is written only by its name.
@@ -173,6 +178,11 @@ public class CollectionCodec extends TypeCodec {
         return collection instanceof Map<?, ?> map
                 ? map.size() == count / 2
                 : ((Collection<?>) collection).size() == count;
+    }
+
+    /** Gives a collection that is in use these parts, in their order. It is for one that is {@link #REFILLABLE}. */
+    public void refillInPlace(Object collection, @Nullable Object[] parts) {
+        var _ = fillNew(collection, parts);
     }
 
     /** Replaces the collection's contents. */

@@ -122,6 +122,11 @@ public class OrderedCodec extends CollectionCodec {
         }
     }
 
+    @Override
+    public void refillInPlace(Object collection, @Nullable Object[] parts) {
+        append(collection, parts);
+    }
+
     private void append(Object collection, @Nullable Object[] parts) {
         comparator.set(ownerOfFirst(collection), APPEND);
         addAll(collection, parts);

@@ -21,6 +21,7 @@ import dev.weft.values.reflect.RawMemory;
 import dev.weft.values.reflect.ResolvedType;
 import dev.weft.values.reflect.Supertypes;
 import dev.weft.wire.In;
+import dev.weft.wire.Out;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -375,12 +376,17 @@ public final class ObjectCodec extends TypeCodec {
 
     @Override
     public @Nullable Object[] write(Object value, WriteContext writer) {
-        for (FieldSlot slot : primitives) {
-            // A copy works out its own hash, which may depend on the process. Nor is working it out a change.
-            slot.primitive().write(writer.out(), slot == hashCache ? 0 : slot.bits(value));
-        }
+        writePrimitives(value, writer.out());
         @Nullable Object[] parts = referencesOf(value);
         return base == null ? parts : base.write(value, parts, writer);
+    }
+
+    /** They begin its head. */
+    public void writePrimitives(Object value, Out out) {
+        for (FieldSlot slot : primitives) {
+            // A copy works out its own hash, which may depend on the process. Nor is working it out a change.
+            slot.primitive().write(out, slot == hashCache ? 0 : slot.bits(value));
+        }
     }
 
     /** One of those objects whose hash the value may have stored. */

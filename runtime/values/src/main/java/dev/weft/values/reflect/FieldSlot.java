@@ -63,6 +63,11 @@ public final class FieldSlot {
         return isLazyVal;
     }
 
+    /** Whether the object has this field. */
+    public boolean isOf(Object owner) {
+        return declarer.isInstance(owner);
+    }
+
     public boolean isReference() {
         return width == 0;
     }

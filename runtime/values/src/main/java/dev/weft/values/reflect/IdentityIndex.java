@@ -29,7 +29,7 @@ public final class IdentityIndex {
             items = Arrays.copyOf(items, size * 4);
         }
         items[size++] = item;
-        if (size == SEARCHED) {
+        if (table == null && size == SEARCHED) {
             index = new long[FIRST_INDEX];
             for (int i = 0; i < size; i++) {
                 findOrEnter(index, items[i], i);
@@ -88,6 +88,32 @@ public final class IdentityIndex {
             }
         }
         return larger;
+    }
+
+    /** Forgets the items that came after the first so many. */
+    public void truncate(int count) {
+        while (size > count) {
+            if (index != null) {
+                removeLast(index);
+            }
+            items[--size] = null;
+        }
+    }
+
+    /** Entries that had to pass its place move up. */
+    private void removeLast(long[] table) {
+        int mask = table.length - 1;
+        int hole = System.identityHashCode(items[size - 1]) & mask;
+        while ((int) table[hole] != size) {
+            hole = (hole + 1) & mask;
+        }
+        for (int at = (hole + 1) & mask; table[at] != 0; at = (at + 1) & mask) {
+            if (((at - (int) (table[at] >>> 32)) & mask) >= ((at - hole) & mask)) {
+                table[hole] = table[at];
+                hole = at;
+            }
+        }
+        table[hole] = 0;
     }
 
     /** Forgets all, and keeps only a short list's room. */

@@ -1,0 +1,290 @@
+package dev.weft.tests;
+
+import static dev.weft.tests.harness.Promises.retrying;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.LogicalThread;
+import dev.weft.OnTimer;
+import dev.weft.RefusedError;
+import dev.weft.Shared;
+import dev.weft.Timers;
+import dev.weft.Weft;
+import dev.weft.tests.harness.Faults;
+import dev.weft.tests.harness.OnCluster;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A large plain object is saved by patches. A twin in the client's heap says what it must hold. */
+@OnCluster
+class LargeObjectsTest {
+    private static final int SIZE = 3000;
+
+    /** A whole save hashes every such key, so the count tells whether there was one. */
+    static final class Lane {
+        static final LongAdder HASHED = new LongAdder();
+        int number;
+
+        Lane(int number) {
+            this.number = number;
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Lane lane && lane.number == number;
+        }
+
+        @Override
+        public int hashCode() {
+            HASHED.increment();
+            return number;
+        }
+    }
+
+    static final class Rate {
+        long cents;
+    }
+
+    static final class Data {
+        final Map<Lane, Rate> rates = new HashMap<>();
+        final TreeMap<Integer, String> slots = new TreeMap<>();
+        final ArrayDeque<Integer> queue = new ArrayDeque<>();
+        final List<Integer> list = new ArrayList<>();
+        final int[] loads = new int[SIZE];
+
+        Data() {
+            for (int i = 0; i < SIZE; i++) {
+                rates.put(new Lane(i), new Rate());
+                slots.put(2 * i, "slot " + i);
+                queue.add(i);
+                list.add(i);
+            }
+        }
+
+        void change(long seed) {
+            Random random = new Random(seed);
+            int at = random.nextInt(SIZE);
+            switch (random.nextInt(6)) {
+                case 0 -> rates.computeIfAbsent(new Lane(at), _ -> new Rate()).cents += at;
+                case 1 -> rates.remove(new Lane(at));
+                case 2 -> slots.merge(at, "new", (_, _) -> null);
+                case 3 -> queue.add(queue.remove() + at);
+                case 4 -> list.set(at, -at);
+                default -> loads[at]++;
+            }
+        }
+
+        long digest() {
+            long sum = 0;
+            for (Map.Entry<Lane, Rate> rate : rates.entrySet()) {
+                sum += (rate.getKey().number + 1L) * (rate.getValue().cents + 1);
+            }
+            return List.of(sum, slots, List.copyOf(queue), list, Arrays.hashCode(loads))
+                    .hashCode();
+        }
+    }
+
+    @Shared
+    static class Meter {
+        long hashed() {
+            return Lane.HASHED.sum();
+        }
+
+        String node() {
+            return Weft.nodeName();
+        }
+    }
+
+    @Shared
+    static class Tariff {
+        private final Data data = new Data();
+        private final Timers timers = new Timers();
+        private boolean isOpen;
+        private int waiters;
+
+        String node() {
+            return Weft.nodeName();
+        }
+
+        synchronized void change(long seed) {
+            data.change(seed);
+        }
+
+        synchronized long digest() {
+            return data.digest();
+        }
+
+        synchronized void changeInsideOthersLock(Tariff other, long seed) throws InterruptedException {
+            var _ = Weft.tryLock(other, Duration.ofMinutes(1), () -> data.change(seed));
+        }
+
+        synchronized void changeLater(long seed) {
+            timers.set(String.valueOf(seed), Duration.ofMillis(1));
+        }
+
+        @OnTimer
+        void due(String seed) {
+            data.change(Long.parseLong(seed));
+        }
+
+        synchronized List<String> timers() {
+            return timers.names();
+        }
+
+        /** The JDK makes each store after a save that has used up its report. */
+        @SuppressWarnings("ReturnValueIgnored") // the collector fills the list
+        synchronized void storeAfterWaiting(int way) {
+            switch (way) {
+                case 0 -> data.slots.compute(10, (_, _) -> "after " + awaitOpen());
+                case 1 ->
+                    IntStream.of(1).map(_ -> awaitOpen()).boxed().collect(Collectors.toCollection(() -> data.list));
+                default -> Arrays.setAll(data.loads, i -> i == 9 ? awaitOpen() : data.loads[i]);
+            }
+        }
+
+        private int awaitOpen() {
+            waiters++;
+            notifyAll();
+            try {
+                while (!isOpen) {
+                    wait();
+                }
+            } catch (InterruptedException e) {
+                throw new IllegalStateException(e);
+            }
+            return 7;
+        }
+
+        synchronized void openFor(int count) throws InterruptedException {
+            while (waiters < count) {
+                wait();
+            }
+            isOpen = true;
+            notifyAll();
+        }
+
+        synchronized void mergeTwoLanes() {
+            data.rates.keySet().stream().limit(2).forEach(lane -> lane.number = -1);
+        }
+    }
+
+    private final Data twin = new Data();
+
+    /** The second save gives it its shadows. */
+    private Tariff fresh(String key) {
+        Tariff tariff = Weft.get(Tariff.class, key);
+        change(tariff, 1);
+        change(tariff, 2);
+        return tariff;
+    }
+
+    private void change(Tariff tariff, long seed) {
+        tariff.change(seed);
+        twin.change(seed);
+    }
+
+    /** A scan reads the stored state, and not the body. */
+    private void assertStored(String key) {
+        assertThat(Weft.scan(Tariff.class, tariff -> Weft.keyOf(tariff).equals(key), Tariff::digest))
+                .containsExactly(twin.digest());
+    }
+
+    private static Meter meterBeside(Tariff tariff) {
+        String node = tariff.node();
+        return IntStream.range(0, 1000)
+                .mapToObj(i -> Weft.get(Meter.class, "meter " + i))
+                .filter(meter -> meter.node().equals(node))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    @Test
+    void callsAndTransactionsMakeNoPassAndLoseNothing() throws Exception {
+        Faults.awaitBalance();
+        Tariff tariff = fresh("busy");
+        Meter meter = meterBeside(tariff);
+        long hashed = meter.hashed();
+        Random random = new Random(1);
+        for (int round = 0; round < 30; round++) {
+            change(tariff, random.nextLong());
+            assertThat(tariff.digest()).isEqualTo(twin.digest());
+            long[] seeds = random.longs(3).toArray();
+            Weft.atomically(() -> {
+                Arrays.stream(seeds).forEach(tariff::change);
+                return tariff.digest();
+            });
+            Arrays.stream(seeds).forEach(twin::change);
+            long undone = random.nextLong();
+            assertThatThrownBy(() -> Weft.atomically(() -> {
+                        tariff.change(undone);
+                        throw new IllegalStateException("changed its mind");
+                    }))
+                    .hasMessage("changed its mind");
+        }
+        assertThat(meter.hashed() - hashed).as("keys hashed").isLessThan(SIZE);
+        assertStored("busy");
+
+        String node = tariff.node();
+        Faults.kill(node);
+        assertThat(retrying(tariff::digest)).isEqualTo(twin.digest());
+        random.longs(20).forEach(seed -> change(tariff, seed));
+        Faults.start(node);
+        Faults.awaitBalance();
+        assertStored("busy");
+    }
+
+    @Test
+    void changesThatComeByOtherWaysAreSaved() throws Exception {
+        Faults.awaitBalance();
+        Tariff tariff = fresh("other ways");
+        Tariff neighbour = Weft.get(Tariff.class, "neighbour");
+        neighbour.change(0);
+        Meter meter = meterBeside(tariff);
+        long hashed = meter.hashed();
+        tariff.changeInsideOthersLock(neighbour, 3);
+        twin.change(3);
+
+        tariff.changeLater(4);
+        twin.change(4);
+        while (!tariff.timers().isEmpty()) {
+            Thread.sleep(10);
+        }
+
+        List<LogicalThread<Object>> waiters = IntStream.range(0, 3)
+                .mapToObj(way -> Weft.start(() -> {
+                    tariff.storeAfterWaiting(way);
+                    return null;
+                }))
+                .toList();
+        tariff.openFor(waiters.size());
+        for (LogicalThread<Object> waiter : waiters) {
+            waiter.join();
+        }
+        twin.slots.put(10, "after 7");
+        twin.list.add(7);
+        twin.loads[9] = 7;
+        assertThat(meter.hashed() - hashed).as("keys hashed").isLessThan(SIZE);
+        assertStored("other ways");
+    }
+
+    @Test
+    void aHoldThatMakesKeysEqualIsStillRefusedAndUndone() {
+        Tariff tariff = fresh("merged");
+        change(tariff, 3);
+        assertThatThrownBy(tariff::mergeTwoLanes).isInstanceOf(RefusedError.class);
+        assertThat(tariff.digest()).isEqualTo(twin.digest());
+        change(tariff, 4);
+        assertStored("merged");
+    }
+}

@@ -130,6 +130,7 @@
       <id>peers</id>
       <modules>
         <module>peers/hazelcast</module>
+        <module>peers/temporal</module>
       </modules>
     </profile>
     <!-- Error Prone on all code, NullAway on the source alone. -->

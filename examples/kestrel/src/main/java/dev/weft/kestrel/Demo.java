@@ -33,6 +33,7 @@ public final class Demo {
         demo.waiterIsWoken();
         demo.crowdLosesNoWrite();
         demo.timerCleansUp();
+        demo.haulAwaitsACarrier();
         System.out.println("All answers are right.");
     }
 
@@ -109,6 +110,19 @@ public final class Demo {
         check(forgetful.join(LIMIT) == 1, "a thread ended with a slot reserved");
         depot.awaitNoReservations();
         check(depot.free() == Depot.SLOTS - 1, "the depot's timer gave the slot back");
+    }
+
+    private void haulAwaitsACarrier() throws Exception {
+        System.out.println("A submitted plan waits for a carrier, and needs nothing of this process");
+        Customer customer = Customer.named("Nordlicht");
+        int credit = customer.deposit(500);
+        Haul haul = new Haul(42, "Nordlicht");
+        check(!endsSoon(haul.place()), "the cluster has it, and it waits");
+        Tender.numbered(42).offer(new Offer("Hansa", "truck-42", 300));
+        Object carrier = Weft.submitted("haul-42").orElseThrow().join(LIMIT);
+        check("Hansa".equals(carrier), "found again by its ID, it gave the carrier " + carrier);
+        haul.place().join(LIMIT);
+        check(customer.deposit(0) == credit - 300, "placed twice, it charged once");
     }
 
     private LogicalThread<Integer> startWaitingForQuote(long planId) throws InterruptedException {

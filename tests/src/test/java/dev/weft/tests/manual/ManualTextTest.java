@@ -16,6 +16,8 @@ class ManualTextTest {
     private static final Path ROOT = Path.of("..");
     private static final Path SOURCES = Path.of("src/test/java/dev/weft/tests/manual");
 
+    private static final Path DEMO = ROOT.resolve("examples/kestrel/src/main/java/dev/weft/kestrel");
+
     /** An example with an ellipsis is only an outline. */
     private static final Pattern EXAMPLE = Pattern.compile("```java\n([^`…]*)```");
 
@@ -26,7 +28,7 @@ class ManualTextTest {
 
     @Test
     void everyExampleIsTheCodeThatIsTested() throws IOException {
-        String tested = essence(String.join("", read(SOURCES, ".java")));
+        String tested = essence(String.join("", read(SOURCES, ".java")) + String.join("", read(DEMO, ".java")));
         List<String> pages = read(ROOT.resolve("docs"), ".md");
         pages.add(Files.readString(ROOT.resolve("README.md")));
 

@@ -2,6 +2,7 @@ package dev.weft.tests.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.Atomic;
 import dev.weft.Exposed;
 import dev.weft.Shared;
 import dev.weft.Weft;
@@ -43,6 +44,14 @@ class DurableCallsTest {
                 wait();
             }
             return new Load(load.carrier, load.pallets + 1);
+        }
+
+        @Atomic
+        @Exposed
+        public void enterBothAndFail(Bay other) {
+            entries++;
+            other.entries = entries;
+            throw new IllegalStateException("no room");
         }
 
         @Exposed
@@ -127,6 +136,15 @@ class DurableCallsTest {
         assertThat(web.call("load-3", 60, await("east", "\"durable\": true, \"timeoutMs\": 300,"))
                         .text())
                 .contains("\"cancelled\"", "java.util.concurrent.TimeoutException");
+    }
+
+    @Test
+    void anAtomicMethodIsUndoneWhenItThrows() throws Exception {
+        String call = "{\"durable\": true,"
+                + Web.callOf(Bay.class, "one", "enterBothAndFail", "other").substring(1);
+        assertThat(web.call("load-5", 60, call).text()).contains("\"threw\"", "no room");
+        assertThat(web.run(Web.callOf(Bay.class, "other", "entries")).field("result"))
+                .isEqualTo("0");
     }
 
     @Test

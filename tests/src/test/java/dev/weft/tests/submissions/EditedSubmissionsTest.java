@@ -56,8 +56,11 @@ class EditedSubmissionsTest {
                         } else if (args[1].equals("finish")) {
                             gate.open();
                             System.out.println("kept " + gate.first.join());
-                            for (int i = 1; i < 20; i++) System.out.println(Weft.submit("plan/" + i, new Plan(0)).join());
+                            for (int i = 1; i < 19; i++) System.out.println(Weft.submit("plan/" + i, new Plan(0)).join());
                             System.out.println(gate.quotes + " quotes");
+                        } else if (args[1].equals("cancel")) {
+                            Weft.thread("plan/19").cancel();
+                            try { Weft.thread("plan/19").join(); } catch (Exception e) { System.out.println(e); }
                         } else {
                             System.out.println(gate.quotes + " quotes");
                         }
@@ -107,15 +110,16 @@ class EditedSubmissionsTest {
                     .awaitSuccess()
                     .matches("(?s).*plan/7 .*waits for a node that can read it.*App.Quote.*"));
             assertThat(run(cluster, lacksQuote, "count")).contains("40 quotes");
+            assertThat(run(cluster, lacksQuote, "cancel")).contains("InterruptedException");
 
             cluster.local().installApp(List.of(renamed));
             cluster.local().addNodes(1);
-            assertThat(run(cluster, renamed, "finish")).contains("kept price 7", "price 7\n".repeat(19), "60 quotes");
+            assertThat(run(cluster, renamed, "finish")).contains("kept price 7", "price 7\n".repeat(18), "59 quotes");
         }
         try (TestCluster cluster = TestCluster.start("restored-submissions", ClusterSpec.of(1, List.of(first)))) {
             Command.weft("restore", backup, "--dir", cluster.dir()).awaitSuccess();
             eventually(() -> run(cluster, first, "count").contains("60 quotes"));
-            assertThat(run(cluster, first, "finish")).contains("kept price 7", "price 7\n".repeat(19), "60 quotes");
+            assertThat(run(cluster, first, "finish")).contains("kept price 7", "price 7\n".repeat(18), "60 quotes");
         }
     }
 }

@@ -35,6 +35,7 @@ public final class Operations {
         all.put("changes", () -> Lab.on(Lab.spec(3), Operations::changes));
         all.put("cancels", () -> Lab.on(Lab.spec(4), Operations::cancels));
         all.put("data", () -> Lab.on(Lab.spec(3), Data::run));
+        all.put("submissions", () -> Lab.on(Lab.spec(3), Operations::submissions));
         all.put("dijkstra", () -> Lab.on(Lab.spec(1), Operations::dijkstra));
         all.put("solvers", Solvers::run);
         all.put("static-graph", Operations::staticGraph);
@@ -119,6 +120,17 @@ public final class Operations {
             Lab.print("  with a node frozen", client.ask("fan-out 3"));
             Lab.print("  all 20, within 300 ms", client.ask("fan-out 20"));
             cluster.resume(node);
+        }
+    }
+
+    private static void submissions(LocalCluster cluster) throws IOException {
+        try (Client client = new Client(cluster)) {
+            Lab.print("submissions, cold", client.ask("submit 500 COMPUTE 0 15"));
+            Lab.print("  warm", client.ask("submit 500 COMPUTE 0 10"));
+            Lab.print("  one at a time", client.ask("submit 1 COMPUTE 0 3"));
+            client.ask("submit 500 WRITE 0 10");
+            Lab.print("  whose steps write", client.ask("submit 500 WRITE 0 10"));
+            Lab.print("  whose steps give 100 KB", client.ask("submit 50 COMPUTE 100000 5"));
         }
     }
 

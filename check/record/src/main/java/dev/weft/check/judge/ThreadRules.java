@@ -40,6 +40,7 @@ final class ThreadRules {
                 case Event.Raised raised -> raised(op, raised);
                 case Event.Limited signal -> limits.limited(op, signal);
                 case Event.Tried attempt -> limits.tried(op, attempt);
+                case Event.Submitted end -> submitted(op, end);
                 case Event.Parked parked -> parked(op, parked);
                 case Event.Notified notified -> notified(op, notified);
                 case Event.Counted(long _, String what, long least, long most, long found) ->
@@ -63,6 +64,14 @@ final class ThreadRules {
         }
     }
 
+    private void submitted(Operation op, Event.Submitted end) {
+        boolean isRight = end.result() == 0 ? end.charges() <= 1 : end.charges() == 1 && end.result() == end.expected();
+        verdict.check(
+                Rule.SUBMIT,
+                isRight && end.overlaps() == 0 && end.reruns() == 0 && end.attempts() <= end.mostAttempts(),
+                () -> end + " in " + touches.describe(op));
+    }
+
     /** An operation that had not ended long after the last fault. */
     void hung(Operation op) {
         Supplier<String> how = () -> (op.began().detail() + " never ended: " + touches.describe(op)).strip();
@@ -70,6 +79,7 @@ final class ThreadRules {
         switch (op.began().kind()) {
             case WAIT -> verdict.violated(Rule.P8, how);
             case CANCEL -> verdict.violated(Rule.P4, how);
+            case SUBMIT -> verdict.violated(Finding.Kind.UNEXPLAINED, Rule.SUBMIT, how);
             case PROBE -> verdict.violated(Finding.Kind.UNEXPLAINED, Rule.P6, how);
             default -> {}
         }

@@ -40,7 +40,9 @@ public sealed interface Event {
         /** A transaction: a transfer among accounts, or an audit of them all. */
         TRANSFER,
         /** A chain whose head is cancelled by a deadline, or by what becomes of its parent. */
-        LIMIT
+        LIMIT,
+        /** A submission of three steps, from its making until it is joined. */
+        SUBMIT
     }
 
     /** Why the runtime cancels the thread of a {@link Kind#LIMIT}. */
@@ -143,6 +145,20 @@ public sealed interface Event {
 
     /** A transaction has returned a number that had to lie between those two. */
     record Counted(long op, String what, long least, long most, long found) implements OfOperation {}
+
+    /**
+     * A submission has ended, and this is what its logbook showed then.
+     *
+     * @param mostAttempts how many it could have had, since a cancel had returned
+     * @param overlaps calls of an attempt after the next had begun
+     * @param reruns runs of a step after an attempt had gone on from it
+     * @param charges how often its transaction took effect
+     * @param result what its join gave, or 0 if a cancel ended it
+     * @param expected what its finished steps added up to
+     */
+    record Submitted(
+            long op, int attempts, int mostAttempts, int overlaps, int reruns, int charges, long result, long expected)
+            implements OfOperation {}
 
     /** A node lost its membership. */
     record Evicted(String node, long at, String reason) implements OfCluster {}

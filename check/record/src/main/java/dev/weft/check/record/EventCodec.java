@@ -35,7 +35,8 @@ final class EventCodec {
             Event.InterrupterFailed.class,
             Event.Counted.class,
             Event.Limited.class,
-            Event.Tried.class);
+            Event.Tried.class,
+            Event.Submitted.class);
     private static final List<RecordComponent[]> COMPONENTS =
             TYPES.stream().map(Class::getRecordComponents).toList();
     private static final List<Constructor<?>> CONSTRUCTORS = TYPES.stream()

@@ -6,7 +6,7 @@ import dev.weft.check.record.Load;
 import java.io.IOException;
 import java.util.function.LongConsumer;
 
-/** The last client of a check: takes every lock once, and reads every cell. Its arguments are a {@link Load}. */
+/** The last client of a check: takes every lock once, reads every cell, and joins the submissions of killed clients. Its arguments are a {@link Load}. */
 public final class Sweep {
     private Sweep() {}
 
@@ -21,6 +21,14 @@ public final class Sweep {
                 });
             }
             visit(session, "the accounts", op -> Teller.audit(session, op));
+            for (String key : Weft.keys(Logbook.class)) {
+                if (key.startsWith(session.keys.key(""))) {
+                    session.spawn(() -> {
+                        long op = session.begin(Event.Kind.SWEEP, key);
+                        session.record(session.attempt(op, () -> Submissions.sweep(session, op, key)));
+                    });
+                }
+            }
             for (String key : Weft.keys(Booth.class)) {
                 if (key.startsWith(session.keys.key(""))) {
                     visit(

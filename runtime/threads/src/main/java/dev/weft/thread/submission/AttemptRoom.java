@@ -29,7 +29,11 @@ final class AttemptRoom {
     }
 
     private final Loop loop;
-    private final long sureBytes = Runtime.getRuntime().maxMemory() / 6;
+    private final long heapBytes = Runtime.getRuntime().maxMemory();
+
+    /** It is small, since nothing says what a task allocates. */
+    private final long sureBytes = heapBytes / 32;
+
     private long takenBytes;
 
     /** The part of those that the heap may not show yet. */
@@ -42,15 +46,15 @@ final class AttemptRoom {
         this.loop = loop;
     }
 
-    /** A long log is read a page at a time, so no attempt is taken to need more than half of the share. */
+    /** A long log is read a page at a time, so no attempt is taken to need more than a twelfth of the heap. */
     private long needOf(long logBytes) {
-        return Math.min(THREAD_BYTES + HEAP_PER_SAVED_BYTE * logBytes, sureBytes / 2);
+        return Math.min(THREAD_BYTES + HEAP_PER_SAVED_BYTE * logBytes, heapBytes / 12);
     }
 
     /** Attempts that only wait make no garbage, so nothing else may bring on the collection that would show room. */
     boolean has(long logBytes) {
         long need = needOf(logBytes);
-        if (takenBytes + need <= sureBytes || HeapUse.hasRoomFor(loadingBytes + need)) {
+        if (takenBytes == 0 || takenBytes + need <= sureBytes || HeapUse.hasRoomFor(loadingBytes + need)) {
             return true;
         }
         if (loop.nanoTime() - movedNanos > COLLECTION_GAP_NANOS) {

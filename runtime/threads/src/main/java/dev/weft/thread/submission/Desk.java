@@ -18,6 +18,7 @@ import dev.weft.thread.submission.Request.Submit;
 import dev.weft.thread.submission.SubmissionMessages.Answer;
 import dev.weft.thread.submission.SubmissionMessages.Ask;
 import dev.weft.thread.submission.SubmissionMessages.Withdraw;
+import dev.weft.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the {@link Request}s for the shards that this node serves, each once all that it tells of is saved. Guarded by the loop lock. */
@@ -74,8 +75,13 @@ final class Desk {
         return local.links.backlog(member, Links.Lane.THREADS) > FULL_LANE_BYTES;
     }
 
+    /** Only an attempt wants the log. So this leaves that out, and the head must not be written afterwards. */
     private static Reply replyWith(@Nullable Head head) {
-        return head == null ? Reply.DONE : Reply.done(head.toBytes());
+        if (head == null) {
+            return Reply.DONE;
+        }
+        head.tail = Bytes.NONE;
+        return Reply.done(head.toBytes());
     }
 
     private void answer(Place place, Unfinished.Joiner asker, Reply reply) {
@@ -164,7 +170,7 @@ final class Desk {
             head.begin(begin.thread(), ledger.nowMillis());
             ledger.write(place, head);
         }
-        return replyWith(head);
+        return Reply.done(head.toBytes());
     }
 
     /** A step that finds no room waits for it, unless no later attempt could want it. */

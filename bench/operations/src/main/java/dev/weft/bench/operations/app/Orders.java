@@ -5,6 +5,7 @@ import dev.weft.Weft;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.IntFunction;
@@ -55,6 +56,12 @@ public final class Orders {
                 case "spinners" -> Computing.interrupts(number);
                 case "probe" -> probes.start(number);
                 case "longest-gap" -> probes.stop();
+                case "submit" ->
+                    Submissions.rate(
+                            number,
+                            Submissions.Work.valueOf(words[2]),
+                            Integer.parseInt(words[3]),
+                            Duration.ofSeconds(Long.parseLong(words[4])));
                 case "fill" -> Crowd.fill(number);
                 case "verify" -> Crowd.verify(number);
                 default -> throw new IllegalArgumentException("no such order: " + line);

@@ -47,6 +47,10 @@ final class Times {
         nanos[count++] = duration;
     }
 
+    void addAll(Times others) {
+        Arrays.stream(others.nanos, 0, others.count).forEach(this::add);
+    }
+
     int count() {
         return count;
     }

@@ -159,9 +159,12 @@ public final class Lobby {
         }
     }
 
-    /** A call that has waited for an owner has little time left, and a wait in the lobby would count as progress. */
+    /**
+     * A call that has waited for an owner has little time left, and a wait in the lobby would count as progress. A frame that has moved
+     * here has begun already, and must not be turned away.
+     */
     private static boolean mayWait(IncomingCalls.Incoming call) {
-        return call.op == Op.INVOKE && !call.delayed && call.segment.mayEnterLobby();
+        return call.op == Op.INVOKE && !call.delayed && !Resumption.isOne(call.payload) && call.segment.mayEnterLobby();
     }
 
     /** Crowds are turned away first, and all calls before the memory is too full for writes. */

@@ -7,7 +7,16 @@ platform thread held. So we infer that the JVM had chosen a virtual thread as th
 
 The lone release had probably made that the first use of `FrameSaves`.
 
-**Fix.** `ThreadSegments` initialises the parts of a frame that `unmounted` reads, before any thread runs.
+**Fix.** `ThreadSegments` initialises the parts of a frame that `unmounted` reads, before any thread runs. That closed only this case: any class that is first loaded under the loop lock could meet such a thread.
 
-**Left.** The hang was not reproduced, so the fix has no test. Any other class that is first loaded under the loop lock can meet a thread that is queued in the same way.
-The whole kind would go if no thread could leave its carrier inside a class loader, or if all of the runtime's classes were loaded first. The warm-up's limit of 60 s did not help, since giving up needs the loop lock.
+So a thread that leaves its carrier at a Java monitor now takes no lock on its way out or back in (`Gate.blocked`). If the loop stands still for 200 ms, the watchdog runs such threads on carriers of their own.
+
+| option | why not |
+| --- | --- |
+| Load all of the runtime's classes first | It costs an application's own JVM a slower start, and leaves out the libraries' classes and the JDK's other monitors |
+| Keep threads on their carriers inside class loaders | The JVM does so when it resolves a class, but any read of a resource takes the same monitors |
+| Wake the blocked holder, so that it tries the monitor again | It does not help if the queued thread owns the monitor, and waits for a second one inside it |
+
+**Test.** `BlockedThreadsTest`. Without the watchdog's part all three cases hang, which also confirms the inference above.
+
+**Left.** A whole save of the thread's object may set it aside while it queues. It then needs the lock to go on, and the member would be evicted as stuck.

@@ -9,7 +9,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
- * The carriers and their roles: exactly one leader, at most one helper for each core, and any that are stuck or idle.
+ * The carriers and their roles: exactly one leader, about one helper for each core at most, and any that are stuck or idle.
  *
  * <p>Only platform threads take this object's lock. A virtual thread that queued for it would need a carrier to take its
  * turn, while the carriers queued behind it.
@@ -74,11 +74,16 @@ final class CarrierPool {
         if (wantsHelper()) {
             synchronized (this) {
                 if (wantsHelper()) {
-                    helpers++;
-                    appoint(Role.HELPER);
+                    addHelper();
                 }
             }
         }
+    }
+
+    /** However many there are. */
+    synchronized void addHelper() {
+        helpers++;
+        appoint(Role.HELPER);
     }
 
     /** Takes the role from a carrier that is still in that stretch. A leader is replaced at once. */

@@ -126,6 +126,14 @@ public interface Loop {
 
         void unmounted();
 
+        /**
+         * In place of {@link #unmounted}, for a thread that may have left to queue at a Java monitor. The holder of the loop lock may queue
+         * behind it, as when it loads a class. So this must not take that lock, nor leave the next {@link #tryMount} in need of it.
+         */
+        default void blocked() {
+            unmounted();
+        }
+
         /** This thread is about to run the gate's {@linkplain #submit job}. False if that is no longer needed. */
         default boolean adopt(Thread thread) {
             return true;

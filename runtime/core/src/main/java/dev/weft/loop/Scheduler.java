@@ -1,5 +1,6 @@
 package dev.weft.loop;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A thread that is interrupted while it waits in another queue leaves its entry there. So whoever takes an entry must
  * {@linkplain Task#claim claim} the task, and skips it if that fails.
+ *
+ * <p>The leader's turn may have to wait for a Java monitor, as for a jar's when it loads a class. A thread that {@linkplain Task#wasBlocked
+ * has queued there} may have to run first, so the watchdog then has it {@linkplain #rescueBlocked rescued}.
  *
  * <p>No wake-up is lost: a submitter queues and then reads whether the leader sleeps, and the leader says that it sleeps
  * and then reads the queue.
@@ -88,6 +92,9 @@ final class Scheduler {
 
     private final Queue<Task> preempted = new ConcurrentLinkedQueue<>();
 
+    /** Each has a helper coming for it. They have been claimed. */
+    private final Queue<Task> rescued = new ConcurrentLinkedQueue<>();
+
     private volatile @Nullable OsThread leaderOs;
 
     /** The leader's own. */
@@ -139,6 +146,9 @@ final class Scheduler {
     private boolean enqueue(Task task, Queue<? super Task> queue) {
         backlog.queued(task);
         task.markWaiting();
+        if (task.wasBlocked) {
+            watchdog.noteWork();
+        }
         if (task.hurriedStretches > 0) {
             advance(task);
             return false;
@@ -231,7 +241,8 @@ final class Scheduler {
         for (Carrier carrier : pool.carriers) {
             Task task = carrier.task;
             if (task != null && task.thread == current) {
-                return (carrier.stretch() & Carrier.OVERDUE) != 0;
+                task.yields = (carrier.stretch() & Carrier.OVERDUE) != 0;
+                return task.yields;
             }
         }
         return false;
@@ -245,10 +256,31 @@ final class Scheduler {
     }
 
     private void advance(Task task) {
-        if (task.claim()) {
+        if (task.wasBlocked) {
+            urgent.add(task); // only the leader can take a thread from among the interrupted
+            wakeLeader();
+        } else if (task.claim()) {
             backlog.queued(task);
             interrupted.add(task);
             wakeLeader();
+        }
+    }
+
+    /** It changes with each of the loop's batches. */
+    long batchMark() {
+        return batchDeadline;
+    }
+
+    /** Gives one thread that {@linkplain Task#wasBlocked was blocked} a carrier of its own, since the others may all wait for the loop lock. */
+    void rescueBlocked() {
+        for (Queue<? extends Ready> queue : List.of(urgent, ready, preempted)) {
+            for (Ready next : queue) {
+                if (next instanceof Task task && task.wasBlocked && task.claim()) {
+                    rescued.add(task);
+                    pool.addHelper();
+                    return;
+                }
+            }
         }
     }
 
@@ -420,6 +452,10 @@ final class Scheduler {
     }
 
     private void help(Carrier carrier) {
+        Task first = rescued.poll();
+        if (first != null && !run(carrier, first, System.nanoTime())) {
+            return;
+        }
         while (!pool.isStopped() && (!preempted.isEmpty() || needsReadyHelpers(pool.helpers()))) {
             Task task = claimFirst(preempted);
             if (task != null && !run(carrier, task, System.nanoTime())) {

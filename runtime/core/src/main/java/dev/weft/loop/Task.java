@@ -45,6 +45,15 @@ final class Task extends VirtualThreads.Scheduled implements Ready {
     @Nullable
     Carrier leader;
 
+    /** The thread has been told that its slice is over, and so is about to yield. */
+    boolean yields;
+
+    /**
+     * Its last stretch may have ended at a Java monitor. It may then own another, or be the one that the JVM has chosen to go next. Whoever
+     * queues for those waits until it has run.
+     */
+    boolean wasBlocked;
+
     final Scheduler scheduler;
     private volatile int state;
 
@@ -79,10 +88,18 @@ final class Task extends VirtualThreads.Scheduled implements Ready {
     /** Runs the thread until it lets go. True if it can run again already, and the caller must queue it. */
     boolean run() {
         state = MOUNTED;
+        yields = false;
         resume();
         leader = null;
+        Thread.State left = thread.getState();
+        // One that the monitor's release has woken already looks like one that has yielded.
+        wasBlocked = left == Thread.State.BLOCKED || (left == Thread.State.RUNNABLE && !yields);
         if (gate.isRunBy(thread)) {
-            gate.unmounted();
+            if (wasBlocked) {
+                gate.blocked();
+            } else {
+                gate.unmounted();
+            }
         }
         if (STATE.compareAndSet(this, MOUNTED, OFF)) {
             return false;

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
  *       <b>stuck</b>: another takes its role. A carrier that only waits for a core, or for the loop lock, is left alone.
  *   <li>If so many are stuck that nothing else may run, and that lasts, they may be waiting for a thread in the queue.
  *       More are allowed, slowly.
+ *   <li>If the loop itself stands still, it may be waiting for one too. Those that were blocked at a Java monitor are run beside it.
  * </ol>
  *
  * It looks seldom until it has caught a thread that computes or blocks, and sleeps while no application thread runs.
@@ -35,6 +36,8 @@ final class Watchdog {
 
     private static final long JAM_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    private static final long STANDSTILL_NANOS = 200_000_000;
+
     private final Scheduler scheduler;
     private final LoopLock lock;
     private final Thread thread;
@@ -45,6 +48,8 @@ final class Watchdog {
     private long ticks;
     private long alertUntilTick;
     private long unjammedAt;
+    private long batchMark;
+    private long loopMovedAt = System.nanoTime();
     private long waryUntilNanos = System.nanoTime();
 
     Watchdog(Scheduler scheduler, LoopLock lock, Consumer<Throwable> onBug) {
@@ -95,6 +100,7 @@ final class Watchdog {
                     : now - waryUntilNanos < 0 ? WARY_TICK_NANOS : CALM_TICK_NANOS;
             boolean busy = worked;
             worked = false;
+            busy |= watchLoop(now);
             for (Carrier carrier : scheduler.pool.carriers) {
                 busy |= inspect(carrier, now);
             }
@@ -157,6 +163,18 @@ final class Watchdog {
     private boolean awaitsLoopLock(Carrier carrier) {
         Task task = carrier.task;
         return task != null && lock.isAwaitedBy(task.thread);
+    }
+
+    /** Returns whether threads wait for a carrier. */
+    private boolean watchLoop(long now) {
+        boolean anyWaits = scheduler.hasWaiting();
+        if (!anyWaits || scheduler.batchMark() != batchMark) {
+            batchMark = scheduler.batchMark();
+            loopMovedAt = now;
+        } else if (now - loopMovedAt > STANDSTILL_NANOS) {
+            scheduler.rescueBlocked();
+        }
+        return anyWaits;
     }
 
     private void relieveJam(long now) {

@@ -185,6 +185,12 @@ public abstract sealed class SegmentActivity extends SegmentLoading implements L
         return true;
     }
 
+    /** It stays active, and is not suspended. */
+    @Override
+    public final void blocked() {
+        MOUNTED.setRelease(this, false);
+    }
+
     @Override
     public final void unmounted() {
         MOUNTED.setRelease(this, false);

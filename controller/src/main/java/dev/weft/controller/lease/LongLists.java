@@ -6,7 +6,7 @@ import dev.weft.membership.protocol.Encodings;
 import java.util.List;
 
 /**
- * Paces long lists of stuck threads, since each change sends the whole list to every member. Only a barrier's end needs a list to be
+ * Paces long lists of stuck threads, since every member reads all the lists again at each change. Only a barrier's end needs a list to be
  * in the view. Otherwise one that is late only keeps some locks for longer.
  */
 final class LongLists {

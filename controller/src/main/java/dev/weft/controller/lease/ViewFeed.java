@@ -6,6 +6,7 @@ import dev.weft.controller.state.ClusterState;
 import dev.weft.controller.state.Registration;
 import dev.weft.loop.Loop;
 import dev.weft.membership.Timing;
+import dev.weft.membership.protocol.ClusterView;
 import dev.weft.membership.protocol.FromController;
 import dev.weft.membership.protocol.ToController;
 import dev.weft.membership.protocol.ViewDelta;
@@ -68,7 +69,7 @@ final class ViewFeed {
         early.addAll(tied.values());
         tied.clear();
         owed.clear();
-        history.clear();
+        history.restart(state == null ? ClusterView.EMPTY : state.view());
         if (state != null) {
             tieEarly(state);
         }
@@ -125,7 +126,7 @@ final class ViewFeed {
     }
 
     void applied(ClusterState state, ViewDelta delta) {
-        history.add(delta);
+        history.add(delta, state.view());
         delta.left().forEach(incarnation -> dismiss(incarnation, "it left"));
         delta.evicted().forEach(departure -> dismiss(departure.incarnation(), departure.toString()));
         pushToAll(state);

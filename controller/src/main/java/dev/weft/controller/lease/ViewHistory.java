@@ -3,6 +3,7 @@ package dev.weft.controller.lease;
 import dev.weft.membership.protocol.ClusterView;
 import dev.weft.membership.protocol.Encodings;
 import dev.weft.membership.protocol.FromController;
+import dev.weft.membership.protocol.PackedDeltas;
 import dev.weft.membership.protocol.ViewDelta;
 import java.util.HashMap;
 import java.util.List;
@@ -27,9 +28,17 @@ final class ViewHistory {
 
     private long bytes;
 
-    void add(ViewDelta delta) {
+    /** The view that the next delta starts from. */
+    private ClusterView newest = ClusterView.EMPTY;
+
+    void add(ViewDelta delta, ClusterView after) {
+        if (delta.from() != newest.epoch()) {
+            restart(after);
+            return;
+        }
         messages.clear();
-        byte[] encoded = Encodings.bytes(delta);
+        byte[] encoded = PackedDeltas.pack(newest, delta);
+        newest = after;
         deltas.put(delta.from(), encoded);
         bytes += encoded.length;
         while (deltas.size() > MOST_DELTAS || (bytes > MOST_BYTES && deltas.size() > 1)) {
@@ -37,7 +46,8 @@ final class ViewHistory {
         }
     }
 
-    void clear() {
+    void restart(ClusterView view) {
+        newest = view;
         deltas.clear();
         messages.clear();
         bytes = 0;
@@ -64,6 +74,6 @@ final class ViewHistory {
     }
 
     private byte[] whole(ClusterView view) {
-        return messages.computeIfAbsent(0L, _ -> Encodings.bytes(new FromController.Whole(Encodings.bytes(view))));
+        return messages.computeIfAbsent(0L, _ -> Encodings.bytes(new FromController.Whole(PackedDeltas.pack(view))));
     }
 }

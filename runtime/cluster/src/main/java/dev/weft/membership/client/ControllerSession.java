@@ -10,9 +10,8 @@ import dev.weft.membership.protocol.FromController.Evicted;
 import dev.weft.membership.protocol.FromController.Grant;
 import dev.weft.membership.protocol.FromController.Whole;
 import dev.weft.membership.protocol.Incarnation;
+import dev.weft.membership.protocol.PackedDeltas;
 import dev.weft.membership.protocol.ToController;
-import dev.weft.membership.protocol.ViewDelta;
-import dev.weft.wire.In;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -146,7 +145,7 @@ final class ControllerSession {
     void received(ControllerConnection controller, FromController message) {
         switch (message) {
             case Changes changes -> changed(changes.deltas());
-            case Whole whole -> adopt(ClusterView.read(new In(whole.view())));
+            case Whole whole -> adopt(PackedDeltas.apply(ClusterView.EMPTY, whole.view()));
             case FromController.AskReceipt _ -> controller.send(new ToController.Receipt());
             case Evicted evicted -> owner.evicted(evicted.reason());
             default -> {}
@@ -204,10 +203,7 @@ final class ControllerSession {
     private void changed(List<byte[]> deltas) {
         ClusterView next = view;
         for (byte[] bytes : deltas) {
-            ViewDelta delta = ViewDelta.read(new In(bytes));
-            if (delta.from() == next.epoch()) {
-                next = next.apply(delta);
-            }
+            next = PackedDeltas.apply(next, bytes);
         }
         adopt(next);
     }

@@ -166,7 +166,7 @@ public sealed interface FromController extends Writable {
         }
     }
 
-    /** An encoded {@link ClusterView}. */
+    /** A {@link ClusterView}, as one of the {@link PackedDeltas}. */
     record Whole(byte[] view) implements FromController {
         @Override
         public void write(Out out) {
@@ -174,7 +174,7 @@ public sealed interface FromController extends Writable {
         }
     }
 
-    /** Encoded {@link ViewDelta}s, each starting where the one before ends. */
+    /** {@link PackedDeltas}, each starting where the one before ends. */
     record Changes(List<byte[]> deltas) implements FromController {
         @Override
         public void write(Out out) {

@@ -65,6 +65,22 @@ public record ViewDelta(
         restoration.write(out.bytes(shards));
     }
 
+    ViewDelta with(List<StuckOn> otherStuck, byte[] otherShards) {
+        return new ViewDelta(
+                from,
+                to,
+                fenceEpoch,
+                nodeFence,
+                stableEpoch,
+                joined,
+                left,
+                evicted,
+                condemned,
+                otherStuck,
+                otherShards,
+                restoration);
+    }
+
     /** A thread declared dead by request. It stays in the view until an epoch at or after this one is stable. */
     public record Condemned(ThreadId thread, String reason, long epoch) implements Writable {
         static Condemned read(In in) {

@@ -96,8 +96,12 @@ public final class Census {
                     || segment.awaitedBody() != null
                     || segment.awaitedHold() != null;
         }
+        // One that is on a carrier shows that carrier's state, which this very question may block for a moment.
+        if (segment.isMounted()) {
+            return false;
+        }
         return switch (thread.getState()) {
-            case WAITING, TIMED_WAITING, BLOCKED -> true;
+            case WAITING, TIMED_WAITING, BLOCKED -> !segment.isMounted();
             case NEW, RUNNABLE, TERMINATED -> false;
         };
     }

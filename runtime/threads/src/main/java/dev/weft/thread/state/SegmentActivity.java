@@ -73,7 +73,7 @@ public abstract sealed class SegmentActivity extends SegmentLoading implements L
         return nextActive;
     }
 
-    final boolean isMounted() {
+    public final boolean isMounted() {
         return mounted;
     }
 

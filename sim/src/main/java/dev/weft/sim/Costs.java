@@ -86,6 +86,23 @@ final class Costs {
         return new Costs(seed, nodes).run();
     }
 
+    /** Some seconds in which nothing is written. */
+    static Phase measureIdle(long seed, int nodes) {
+        return new Costs(seed, nodes).idle();
+    }
+
+    private Phase idle() {
+        cluster.start();
+        await(() -> cluster.whyNotReady() == null);
+        return rest();
+    }
+
+    private Phase rest() {
+        timeline.runUntil(() -> false, REST_NANOS);
+        long restEnds = timeline.now() + REST_NANOS;
+        return phase("rest", () -> timeline.now() >= restEnds);
+    }
+
     private List<Phase> run() {
         Machine lost = cluster.machines.reversed().stream()
                 .filter(machine -> cluster.nodes.containsAll(machine.hosts))
@@ -94,10 +111,7 @@ final class Costs {
         cluster.start();
         await(() -> cluster.whyNotReady() == null);
         cluster.nodes.forEach(node -> timeline.after(timeline.between(0, WRITE_NANOS), () -> write(node)));
-        timeline.runUntil(() -> false, REST_NANOS);
-
-        long restEnds = timeline.now() + REST_NANOS;
-        Phase rest = phase("rest", () -> timeline.now() >= restEnds);
+        Phase rest = rest();
         phases.add(new Phase(
                 "steady, a second",
                 1,

@@ -10,6 +10,15 @@ import org.junit.jupiter.api.Test;
 
 class CostsTest {
     @Test
+    void aNodeOfALargerClusterSendsNoMoreAtRest() {
+        Phase small = Costs.measureIdle(0, 40);
+        Phase large = Costs.measureIdle(0, 160);
+        assertThat(large.epochs()).isZero();
+        assertThat(large.frames().medianNode()).isPositive().isLessThan(1.1 * small.frames().medianNode());
+        assertThat(large.bytes().medianNode()).isLessThan(1.1 * small.bytes().medianNode());
+    }
+
+    @Test
     void underWritesANodeOfALargerClusterCostsNoMoreAndALossIsMadeGoodAsSoon() {
         List<Phase> small = Costs.measure(0, 40);
         List<Phase> large = Costs.measure(0, 160);

@@ -12,6 +12,7 @@ import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
 import dev.weft.Retry;
 import dev.weft.Shared;
+import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.tests.FailedCallsWritesTest.Stop;
 import dev.weft.tests.harness.Box;
@@ -31,6 +32,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.AbstractQueuedSynchronizer;
@@ -442,13 +444,25 @@ class ObjectFailoverTest {
             Lane lane = fresh(Lane.class);
             Library library = new Library();
             library.failInside(() -> lane.refreshInAStream(way, library));
-            retrying(lane::set); // the failed call's leaving can fail the object over just as this enters
+            setBesideAFailOver(lane);
             library.letWorkerOut();
             found.put(way, retrying(lane::show));
         }
         assertThat(found.entrySet())
                 .filteredOn(each -> !each.getValue().equals("manual manual manual 6 manual manual"))
                 .isEmpty();
+    }
+
+    /** The failed call's leaving fails the object over, once. That may be just as this enters, and nothing else may fail it. */
+    private static void setBesideAFailOver(Lane lane) throws Exception {
+        try {
+            Weft.start(lane::set).join();
+        } catch (ExecutionException e) {
+            assertThat(e.getCause())
+                    .isInstanceOf(ThreadFailedError.class)
+                    .hasMessageFindingMatch("stream of a failed call may still be changing it|broken off as it entered");
+            lane.set();
+        }
     }
 
     @Test

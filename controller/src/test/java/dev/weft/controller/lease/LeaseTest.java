@@ -44,6 +44,9 @@ class LeaseTest {
         world.await(1_000, () -> b.view().member(old) == null && b.isStable());
         assertThat(world.now - start).isLessThan(3_100 * World.MILLI);
         assertThat(b.view().describeGone(old)).contains("node a").contains("heard nothing");
+        // Its threads fail from then on; see CutOffTest.
+        world.await(2_000, () -> a.client.cutOffNanos(a.host.nanoTime()) >= 4_000 * World.MILLI);
+        assertThat(world.now - start).isBetween(3_500 * World.MILLI, 4_100 * World.MILLI);
         world.run(60_000);
         assertThat(a.expulsions).isEmpty();
         assertThat(a.client.leased()).isFalse();

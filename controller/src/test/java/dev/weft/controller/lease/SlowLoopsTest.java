@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.controller.lease.FakeCluster.Member;
 import dev.weft.controller.state.Command;
+import dev.weft.membership.Timing;
 import dev.weft.membership.View;
 import dev.weft.membership.protocol.Departure;
 import dev.weft.membership.protocol.Encodings;
@@ -17,8 +18,10 @@ import dev.weft.placement.Straggler;
 import dev.weft.wire.In;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +68,62 @@ class SlowLoopsTest {
     }
 
     @Test
+    void itLosesItEvenIfNoControllerCanEvictIt() {
+        cluster.controllers.forEach(World.Host::stall);
+        a.host.stall();
+        world.await(6_300, () -> !a.client.leased());
+        for (int i = 0; i < 300; i++) {
+            a.host.resetConnections();
+            world.run(100);
+            assertThat(a.client.leased()).isFalse();
+        }
+        assertThat(b.client.leased()).isTrue();
+    }
+
+    /** The cluster checks at each step that no lease outlives its barrier, which is what keeps two from serving one shard. */
+    @Test
+    void noMixOfStallsPausesAndCutsKeepsAStuckMembersLeaseOrLeavesOneWithout() {
+        for (int seed = 0; seed < 150; seed++) {
+            mixFaults(seed);
+        }
+    }
+
+    private static void mixFaults(int seed) {
+        FakeCluster mixed = new FakeCluster(seed, 3, 3);
+        List<Member> nodes =
+                IntStream.range(0, 4).mapToObj(i -> mixed.node("n" + i, "m" + i)).toList();
+        mixed.settle();
+        Random random = new Random(seed);
+        Member stuck = nodes.getFirst();
+        List<World.Host> hosts = Stream.concat(
+                        mixed.controllers.stream(), nodes.stream().skip(1).map(node -> node.host))
+                .toList();
+        mixed.world.run(random.nextInt(500));
+        stuck.host.stall();
+        long since = mixed.world.now;
+        for (int step = 0; step < 30; step++) {
+            World.Host host = hosts.get(random.nextInt(hosts.size()));
+            switch (random.nextInt(8)) {
+                case 0 -> host.stall();
+                case 1 -> host.pause();
+                case 2 -> mixed.world.cut(host, random.nextBoolean() ? stuck.host : hosts.get(random.nextInt(3)));
+                case 3 -> mixed.world.cut(stuck.host, host);
+                case 4 -> stuck.host.resetConnections();
+                case 5 -> mixed.world.heal();
+                default -> hosts.forEach(World.Host::endStall);
+            }
+            mixed.world.run(random.nextInt(1_500));
+            assertThat(stuck.client.leased() && mixed.world.now - since > 6_300 * World.MILLI)
+                    .as("it has its lease in seed %d", seed)
+                    .isFalse();
+        }
+        mixed.world.heal();
+        hosts.forEach(World.Host::endStall);
+        stuck.host.endStall();
+        mixed.settle();
+    }
+
+    @Test
     void controllersWhoseMainLoopsAreStuckGoOnGranting() {
         cluster.controllers.forEach(World.Host::stall);
         world.run(20_000);
@@ -98,6 +157,7 @@ class SlowLoopsTest {
         cluster.controllers.forEach(World.Host::pause);
         world.run(millis);
         assertThat(a.client.leased()).isFalse();
+        assertThat(a.client.cutOffNanos(a.host.nanoTime())).isLessThan(Timing.LEASE);
         cluster.controllers.forEach(World.Host::resume);
         world.await(600, () -> cluster.members.stream().allMatch(member -> member.client.leased()));
         world.run(10_000);

@@ -124,6 +124,10 @@ final class LoneNode implements AutoCloseable {
     volatile boolean isSynchronized;
     volatile boolean leased = true;
     volatile long leaseLeftNanos = Long.MAX_VALUE;
+
+    /** For how long it has not reached the controllers, while it has no lease. */
+    volatile long cutOffNanos = Timing.LEASE;
+
     volatile boolean lacksQuorum;
     volatile int failedDisks;
     volatile boolean recovering;
@@ -207,7 +211,7 @@ final class LoneNode implements AutoCloseable {
             case "horizon" -> Horizon.NONE;
             case "isExpulsionNoticed" -> false;
             case "renewalOverdueNanos" -> -500 * Limits.MILLI; // it has just renewed
-            case "cutOffNanos" -> leased ? 0L : Timing.LEASE;
+            case "cutOffNanos" -> leased ? 0L : cutOffNanos;
             case "level" -> Levels.OWN.newest();
             case "agreedMillis" -> arguments[0];
             case "toClusterTime", "toLatestClusterTime" -> FOR_EVER;

@@ -27,7 +27,7 @@ public final class PackedDeltas {
 
     private PackedDeltas() {}
 
-    /** @param before the view that the delta starts from */
+    /** Takes the view that the delta starts from. */
     public static byte[] pack(ClusterView before, ViewDelta delta) {
         Out body = new Out();
         delta.with(List.of(), Bytes.NONE).write(body);

@@ -19,6 +19,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Timers, retries and the test session](timers.md)
 - [Keeping the time limits on cold, busy nodes](time-limits.md)
 - [Pacing the start of threads](admission.md)
+- [An overloaded node that keeps working](overload.md)
 - [A frame as bytes](frame-bytes.md)
 - [Frames that leave with their calls](travel.md)
 - [A shorter path for every call](core.md)

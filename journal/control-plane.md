@@ -61,7 +61,7 @@ Tools that ask at about the same time now share one status, and a map's health i
 ## What else the real nodes showed
 
 One overloaded machine listed 3,400 stuck threads, and the list changed five times a second. Each change went whole to every member: 13 to 26 MB/s for a minute. Long lists now share 2 MB/s, unless a barrier's end needs them.
-Sending only what changed in a list would be better, and is not built.
+A change now carries only the threads that are new in the list.
 
 ## With 960 stubs
 
@@ -70,8 +70,13 @@ Sending only what changed in a list would be better, and is not built.
 One run on a machine with a load of 85 on 32 cores did not recover from the loss of every lease. The stubs' own process stopped twice for over 6 s, probably to collect, and each time all were evicted again.
 That is why blame now comes eight times more slowly when two thirds of a large cluster are silent. On a machine as full, `SwarmTest` once saw 8 epochs in its quiet 12 s. The cause is not known. It now prints the stubs' state if that recurs.
 
+## Smaller views
+
+A change of the whole map took 0.6 to 1 GB from the leader at 960 nodes. Large changes are now written column by column, and compressed. In `PackedDeltasTest`, the loss and return of 960 nodes takes 294 KB for each member in place of 1,204,
+and a whole view 114 KB in place of 482. Differences from each line's last state would be smaller still. But they need every controller's view to be the same in each byte, also across releases.
+
 ## Not built
 
 - A joiner that is still meeting the others can be a tracker of threads' heads.
 - `weft drain` and `weft status --wait` wait for every shard to be fully copied, not only that machine's.
-- Every member gets every line of the map. At 4,000 nodes a change of the whole map would be about 10 GB, so views would have to be thinner or be passed on by the nodes.
+- Every member gets every line of the map. At 4,000 nodes a change of the whole map would still be about 2.5 GB, so views would have to be thinner or be passed on by the nodes.

@@ -59,8 +59,8 @@ nothing is listed for being slow unless a barrier waits for it. That has not bee
 
 - A frame whose call lies in a `try` is not dormant, and the frames further in must ask it. Those threads take the old way, in slices, and the barrier waits for them: about 80 µs a segment, with a flat profile. It need wait only for those that may hold a monitor on the lost node, but cannot yet tell.
 - An origin spends about 45 µs on each error, mostly in waking a parked stack that has to be deoptimised. So tens of thousands of errors on one origin take longer than 5 s.
-- Nothing holds back the calls to one overloaded node. On 400 nodes, a slow machine with the hottest key came to have 55,000 threads queued, and served next to nothing for two minutes. No origin's window is near full by then.
-- Twice a start or a `weft prepare` has hung for minutes on a starved machine. The cause is not known. The warm-up is now given up after 60 s, and logs all stacks.
+- Nothing holds back the calls to one overloaded node, but they now wait in [its lobby](overload.md).
+- Twice a start or a `weft prepare` has hung for minutes on a starved machine. That was probably [a class load](bugs/class-load-behind-a-queued-thread.md). The warm-up is now given up after 60 s, and logs all stacks.
 
 ## Mass cancels
 

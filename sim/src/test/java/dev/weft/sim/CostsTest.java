@@ -14,7 +14,9 @@ class CostsTest {
         Phase small = Costs.measureIdle(0, 40);
         Phase large = Costs.measureIdle(0, 160);
         assertThat(large.epochs()).isZero();
-        assertThat(large.frames().medianNode()).isPositive().isLessThan(1.1 * small.frames().medianNode());
+        assertThat(large.frames().medianNode())
+                .isPositive()
+                .isLessThan(1.1 * small.frames().medianNode());
         assertThat(large.bytes().medianNode()).isLessThan(1.1 * small.bytes().medianNode());
     }
 

@@ -460,7 +460,8 @@ class ObjectFailoverTest {
         } catch (ExecutionException e) {
             assertThat(e.getCause())
                     .isInstanceOf(ThreadFailedError.class)
-                    .hasMessageFindingMatch("stream of a failed call may still be changing it|broken off as it entered");
+                    .hasMessageFindingMatch(
+                            "stream of a failed call may still be changing it|broken off as it entered");
             lane.set();
         }
     }

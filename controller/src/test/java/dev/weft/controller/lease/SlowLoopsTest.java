@@ -90,8 +90,9 @@ class SlowLoopsTest {
 
     private static void mixFaults(int seed) {
         FakeCluster mixed = new FakeCluster(seed, 3, 3);
-        List<Member> nodes =
-                IntStream.range(0, 4).mapToObj(i -> mixed.node("n" + i, "m" + i)).toList();
+        List<Member> nodes = IntStream.range(0, 4)
+                .mapToObj(i -> mixed.node("n" + i, "m" + i))
+                .toList();
         mixed.settle();
         Random random = new Random(seed);
         Member stuck = nodes.getFirst();

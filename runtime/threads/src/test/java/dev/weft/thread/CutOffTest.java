@@ -4,9 +4,9 @@ import static dev.weft.thread.LoneNode.ended;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.ThreadFailedError;
-import dev.weft.thread.state.Outcome;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.message.Reply;
+import dev.weft.thread.state.Outcome;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;

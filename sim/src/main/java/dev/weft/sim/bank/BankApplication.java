@@ -1,5 +1,6 @@
 package dev.weft.sim.bank;
 
+import dev.weft.thread.api.BriefCall;
 import dev.weft.RefusedError;
 import dev.weft.model.Draft;
 import dev.weft.model.Ref;
@@ -116,7 +117,11 @@ final class BankApplication implements Invoking, Lifecycle, Encoding, Undoing {
     }
 
     @Override
-    public Map<String, String> storedNames() {
+public @Nullable BriefCall maybeBrief(Ref ref, byte[] request) {
+ return isAccount(ref) ? null : rest.invoking().maybeBrief(ref, request);
+}
+
+@Override public Map<String, String> storedNames() {
         return Map.of(TYPE, TYPE);
     }
 

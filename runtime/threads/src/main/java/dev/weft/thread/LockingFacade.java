@@ -68,7 +68,8 @@ interface LockingFacade extends Locking, Calling, Facade {
     default void signal(Ref ref, boolean all) {
         Attempt attempt = Attempt.current();
         if (attempt != null && attempt.holdsMonitor() && attempt.ref.equals(ref)) {
-            return; // it is kept only if the object has no waiter
+            attempt.signal(all);
+return;
         }
         ThreadSegment segment = process().segment();
         CallParts.of(segment).blocks().signal(segment, ref, all);

@@ -41,7 +41,7 @@ final class FakeAttempts extends BriefCall {
 
     private static boolean isBrief(Step step) {
         return switch (step.kind) {
-            case WRITE, READ, MARK, COMPUTE -> step.nanos <= LONGEST_NANOS;
+            case WRITE, READ, MARK, COMPUTE, GIVE -> step.nanos <= LONGEST_NANOS;
             default -> false;
         };
     }
@@ -111,7 +111,15 @@ final class FakeAttempts extends BriefCall {
             events.add(() -> workload.observers.read(child, place(), unguarded));
             return;
         }
-        Write write = workload.newWrite(old, step.plan);
+        if (child.kind == Step.Kind.GIVE) {
+ if (body.permits > 0) {
+   events.add(() -> workload.observers.sparePermit(child));
+   return;
+ }
+ body.permits++;
+ attempt.signal(workload.timeline.chance(0.2));
+}
+Write write = workload.newWrite(old, step.plan);
         events.add(() -> {
             write.released = true;
             step.writes.add(write);

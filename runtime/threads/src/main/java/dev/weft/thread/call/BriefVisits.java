@@ -1,5 +1,7 @@
 package dev.weft.thread.call;
 
+import dev.weft.thread.monitor.Monitors;
+import dev.weft.thread.state.WaitingFrames;
 import dev.weft.loop.Loop;
 import dev.weft.model.Draft;
 import dev.weft.model.Ref;
@@ -26,14 +28,17 @@ import org.jspecify.annotations.Nullable;
  * The object's side of each {@link BriefVisit}: reads the state that it begins with, and writes the one that it ends with. See {@code
  * docs/internals/brief-visits.md}.
  *
- * <p>Invariant: a visit is kept only if, in one hold of the lock, nobody is in its object and that has the state which the visit began
+ * <p>Invariant: a visit is kept only if, in one hold of the lock, no thread runs in its object or holds that, and it has the state which the visit began
  * with. The whole call then counts as having run in that hold.
  */
 public final class BriefVisits {
     /** A lost attempt may have to be followed by a load. */
     private static final int MOST_STATE_BYTES = 4_096;
 
-    private final LocalMember local;
+    /** Frames keep the body that is in the heap, so the attempt must load another. Beyond this that costs more than a thread. */
+private static final int MOST_BYTES_BESIDE_FRAMES = 512;
+
+private final LocalMember local;
     private final Application app;
     private final ResidentObjects residents;
     private final Loans loans;
@@ -41,6 +46,7 @@ public final class BriefVisits {
     private final Migration migration;
     private final RecordSets sets;
     private final ShardWriter writer;
+private final Monitors monitors;
 
     public BriefVisits(
             LocalMember local,
@@ -50,7 +56,8 @@ public final class BriefVisits {
             Fencing fencing,
             Migration migration,
             RecordSets sets,
-            ShardWriter writer) {
+            ShardWriter writer, Monitors monitors) {
+this.monitors = monitors;
         this.local = local;
         this.app = app;
         this.residents = residents;
@@ -67,8 +74,18 @@ public final class BriefVisits {
         return call != null && isFree(residents.get(shard, ref)) && call.isWorthAnAttempt() ? call : null;
     }
 
-    private static boolean isFree(@Nullable ResidentObject resident) {
-        return resident == null || ResidentObjects.isAtRest(resident);
+    /** Whether nothing runs in the object, and another body with its state would serve as well as the one that it has. */
+    private boolean isFree(@Nullable ResidentObject resident) {
+        if (resident == null) {
+            return true;
+        }
+        Object body = resident.body();
+        return ResidentObjects.isOnlyItsState(resident)
+                && (resident.users() == 0
+                        || (body != null
+                                && resident.stateLength() <= MOST_BYTES_BESIDE_FRAMES
+                                && WaitingFrames.areAlone(resident)
+                                && app.lifecycle().keepsPartsToItself(body)));
     }
 
     /**
@@ -89,7 +106,7 @@ public final class BriefVisits {
             call.lost(0, false);
             return null;
         }
-        Object body = resident == null ? null : resident.takeBody();
+        Object body = resident == null || resident.users() > 0 ? null : resident.takeBody();
         boolean keepsBody = resident != null || residents.isWorthKeeping(ref, state.length);
         return new BriefVisit(
                 this,
@@ -159,20 +176,22 @@ public final class BriefVisits {
             leaveBody(visit, resident != null ? resident : residents.open(ref, shard), state);
         } else if (resident != null) {
             var _ = resident.takeBody(); // it has come into the heap meanwhile
-            resident.setState(state);
-        }
-        return true;
+            resident.setState(state); }
+for (int left = visit.notifications(); resident != null && left > 0 && resident.hasWaiters(); left--) {
+ var _ = monitors.signal(resident, false);
+}
+return true;
     }
 
     private boolean isUnchanged(BriefVisit visit, @Nullable ResidentObject resident) {
         if (resident != null) {
-            return ResidentObjects.isAtRest(resident) && Arrays.equals(resident.state(), visit.state);
+            return isFree(resident) && (visit.keepsBody || resident.users() == 0) && Arrays.equals(resident.state(), visit.state);
         }
         return local.shards().written(visit.shard) == visit.readAt
                 || Arrays.equals(residents.stored(visit.ref, visit.shard, MOST_STATE_BYTES), visit.state);
     }
 
-    /** The next call on a hot or large object is spared the load. */
+    /** The frames in the object go on with it, and the next call on a hot or large one is spared the load. */
     private void leaveBody(BriefVisit visit, ResidentObject resident, byte[] state) {
         Object body = visit.frame.body();
         Draft draft = visit.draft();
@@ -181,8 +200,7 @@ public final class BriefVisits {
         }
         residents.use(resident);
         resident.setState(state);
-        var _ = resident.takeBody();
-        resident.setBody(body);
+        WaitingFrames.giveBody(resident, body);
         if (app.lifecycle().keepPlain(body, resident)) {
             resident.beginPlain();
         }

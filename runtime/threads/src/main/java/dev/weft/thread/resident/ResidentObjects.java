@@ -233,10 +233,8 @@ public final class ResidentObjects {
         return resident.retention() == Retention.NOT_AT_ALL && !resident.isExposed() && !resident.isCostlyToLoad();
     }
 
-    /** Whether nobody uses the object, and nothing would be lost if it were dropped and opened again. */
-    public static boolean isAtRest(ResidentObject resident) {
-        return resident.users() == 0
-                && isAsGoodAsItsSave(resident)
+    /** Whether its key holds all that there is to the object, but for any frames and waiters. */
+public static boolean isOnlyItsState(ResidentObject resident) { return isAsGoodAsItsSave(resident)
                 && resident.isStoredAsWritten()
                 && resident.hasOnlyItsHold()
                 && !resident.loan().isBorrowed();

@@ -1,0 +1,62 @@
+package dev.weft.thread.state;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The frames of a plain object that all wait without a stack, for a notification or for another object. Such a frame finds its body anew
+ * when it is rewound. So an {@link Attempt}'s body can take the old one's place, if no frame has anything of that in hand. Under the lock.
+ */
+public final class WaitingFrames {
+    /** Each attempt looks at all of them. */
+    private static final int MOST = 16;
+
+    private WaitingFrames() {}
+
+    /** Whether such frames are the object's only users, and its monitor is free. */
+    public static boolean areAlone(ResidentObject resident) {
+        if (resident.holder != null || resident.frames.hasActive()) {
+            return false;
+        }
+        int count = 0;
+        for (Frame frame = resident.frames.first; frame != null; frame = frame.next) {
+            if (++count > MOST || !canChangeBodies(frame, resident.body())) {
+                return false;
+            }
+        }
+        // A wait is a use of its own.
+        return resident.users() == count + resident.waiterCount();
+    }
+
+    private static boolean canChangeBodies(Frame frame, @Nullable Object body) {
+        ThreadSegment segment = frame.segment;
+        if (segment.thread() != null || segment.isDead() || !frame.isUnwound() || !frame.isOrdinary() || frame.body != body) {
+            return false;
+        }
+        boolean mayHavePart = frame.held() != 0 || frame.keepsPart;
+        for (SavedLocals locals = frame.savedLocals(); locals != null; locals = locals.next()) {
+            if (!isApart(locals.object0(), body, mayHavePart) || !isApart(locals.object1(), body, mayHavePart)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Code that finds the old body by way of another value uses it as a handle. But a saved operand may be stored into at once. */
+    private static boolean isApart(@Nullable Object value, @Nullable Object body, boolean mayHavePart) {
+        return value == null
+                || value instanceof String
+                || value instanceof Frame
+                || value instanceof SavedLocals.WeaversOwn
+                || (value != body && !mayHavePart);
+    }
+
+    /** For an object that is idle, or whose frames {@link #areAlone}. */
+    public static void giveBody(ResidentObject resident, Object body) {
+        var _ = resident.takeBody();
+        resident.setBody(body);
+        resident.frames.countSave();
+        for (Frame frame = resident.frames.first; frame != null; frame = frame.next) {
+            frame.body = body;
+        }
+    }
+}

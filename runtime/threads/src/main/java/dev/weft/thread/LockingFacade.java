@@ -69,7 +69,7 @@ interface LockingFacade extends Locking, Calling, Facade {
         Attempt attempt = Attempt.current();
         if (attempt != null && attempt.holdsMonitor() && attempt.ref.equals(ref)) {
             attempt.signal(all);
-return;
+            return;
         }
         ThreadSegment segment = process().segment();
         CallParts.of(segment).blocks().signal(segment, ref, all);

@@ -1,7 +1,5 @@
 package dev.weft.thread.call;
 
-import dev.weft.thread.monitor.Monitors;
-import dev.weft.thread.state.WaitingFrames;
 import dev.weft.loop.Loop;
 import dev.weft.model.Draft;
 import dev.weft.model.Ref;
@@ -12,6 +10,7 @@ import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.change.Intent;
 import dev.weft.thread.fencing.Fencing;
 import dev.weft.thread.migration.Migration;
+import dev.weft.thread.monitor.Monitors;
 import dev.weft.thread.records.RecordSet;
 import dev.weft.thread.records.RecordSets;
 import dev.weft.thread.resident.Growth;
@@ -19,6 +18,7 @@ import dev.weft.thread.resident.Loans;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.resident.ShardWriter;
 import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.WaitingFrames;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -36,9 +36,9 @@ public final class BriefVisits {
     private static final int MOST_STATE_BYTES = 4_096;
 
     /** Frames keep the body that is in the heap, so the attempt must load another. Beyond this that costs more than a thread. */
-private static final int MOST_BYTES_BESIDE_FRAMES = 512;
+    private static final int MOST_BYTES_BESIDE_FRAMES = 512;
 
-private final LocalMember local;
+    private final LocalMember local;
     private final Application app;
     private final ResidentObjects residents;
     private final Loans loans;
@@ -46,7 +46,7 @@ private final LocalMember local;
     private final Migration migration;
     private final RecordSets sets;
     private final ShardWriter writer;
-private final Monitors monitors;
+    private final Monitors monitors;
 
     public BriefVisits(
             LocalMember local,
@@ -56,8 +56,9 @@ private final Monitors monitors;
             Fencing fencing,
             Migration migration,
             RecordSets sets,
-            ShardWriter writer, Monitors monitors) {
-this.monitors = monitors;
+            ShardWriter writer,
+            Monitors monitors) {
+        this.monitors = monitors;
         this.local = local;
         this.app = app;
         this.residents = residents;
@@ -176,16 +177,19 @@ this.monitors = monitors;
             leaveBody(visit, resident != null ? resident : residents.open(ref, shard), state);
         } else if (resident != null) {
             var _ = resident.takeBody(); // it has come into the heap meanwhile
-            resident.setState(state); }
-for (int left = visit.notifications(); resident != null && left > 0 && resident.hasWaiters(); left--) {
- var _ = monitors.signal(resident, false);
-}
-return true;
+            resident.setState(state);
+        }
+        for (int left = visit.notifications(); resident != null && left > 0 && resident.hasWaiters(); left--) {
+            var _ = monitors.signal(resident, false);
+        }
+        return true;
     }
 
     private boolean isUnchanged(BriefVisit visit, @Nullable ResidentObject resident) {
         if (resident != null) {
-            return isFree(resident) && (visit.keepsBody || resident.users() == 0) && Arrays.equals(resident.state(), visit.state);
+            return isFree(resident)
+                    && (visit.keepsBody || resident.users() == 0)
+                    && Arrays.equals(resident.state(), visit.state);
         }
         return local.shards().written(visit.shard) == visit.readAt
                 || Arrays.equals(residents.stored(visit.ref, visit.shard, MOST_STATE_BYTES), visit.state);

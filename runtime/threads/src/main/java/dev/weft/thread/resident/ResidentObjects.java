@@ -234,7 +234,8 @@ public final class ResidentObjects {
     }
 
     /** Whether its key holds all that there is to the object, but for any frames and waiters. */
-public static boolean isOnlyItsState(ResidentObject resident) { return isAsGoodAsItsSave(resident)
+    public static boolean isOnlyItsState(ResidentObject resident) {
+        return isAsGoodAsItsSave(resident)
                 && resident.isStoredAsWritten()
                 && resident.hasOnlyItsHold()
                 && !resident.loan().isBorrowed();

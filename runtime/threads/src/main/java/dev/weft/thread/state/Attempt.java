@@ -64,7 +64,7 @@ public abstract class Attempt {
 
     private int holds;
     private boolean hasHeld;
-private int notifications;
+    private int notifications;
     private @Nullable Draft draft;
 
     /** The reply, or else the request of the frame's last call. Null until the method has ended. */
@@ -219,16 +219,16 @@ private int notifications;
     }
 
     /** The waiters hear of it once the attempt is kept. */
-public final void signal(boolean all) {
- notifications = all || notifications == Integer.MAX_VALUE ? Integer.MAX_VALUE : notifications + 1;
-}
+    public final void signal(boolean all) {
+        notifications = all || notifications == Integer.MAX_VALUE ? Integer.MAX_VALUE : notifications + 1;
+    }
 
-/** How many waiters are to be notified. */
-public final int notifications() {
- return notifications;
-}
+    /** How many waiters are to be notified. */
+    public final int notifications() {
+        return notifications;
+    }
 
-public final boolean hasHeldMonitor() {
+    public final boolean hasHeldMonitor() {
         return hasHeld;
     }
 

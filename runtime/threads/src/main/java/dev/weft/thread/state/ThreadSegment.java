@@ -199,7 +199,7 @@ public final class ThreadSegment extends SegmentHead {
 
     /** The head has been woken, and has no Java thread. A new call may have to wait for one. */
     void wakeWithoutThread() {
-        if (isHurried() || isDead() || frame != null) {
+        if (isHurried() || isDead() || frame != null || incomingCall() == null) {
             findThread(isHurried() || isUrgent());
         } else if (!isInLobby) {
             upcalls.callAwaitsThread(this);

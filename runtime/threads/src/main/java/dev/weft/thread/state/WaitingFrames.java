@@ -29,7 +29,11 @@ public final class WaitingFrames {
 
     private static boolean canChangeBodies(Frame frame, @Nullable Object body) {
         ThreadSegment segment = frame.segment;
-        if (segment.thread() != null || segment.isDead() || !frame.isUnwound() || !frame.isOrdinary() || frame.body != body) {
+        if (segment.thread() != null
+                || segment.isDead()
+                || !frame.isUnwound()
+                || !frame.isOrdinary()
+                || frame.body != body) {
             return false;
         }
         boolean mayHavePart = frame.held() != 0 || frame.keepsPart;

@@ -383,47 +383,47 @@ class BriefVisitsTest {
             Thread.sleep(1);
         }
         int calls = untilAttempted(() -> tally().add(10));
-tally().open(true);
-assertThat(waiter.join()).isEqualTo(10L * calls + 2);
-assertThat(tally().total()).isEqualTo(10L * calls + 2);
-}
+        tally().open(true);
+        assertThat(waiter.join()).isEqualTo(10L * calls + 2);
+        assertThat(tally().total()).isEqualTo(10L * calls + 2);
+    }
 
-@Shared
-static class Desk {
- private final List<String> queue = new ArrayList<>();
- private int waiters;
+    @Shared
+    static class Desk {
+        private final List<String> queue = new ArrayList<>();
+        private int waiters;
 
- /** It has the list in hand while it waits. */
- synchronized String awaitInList() throws InterruptedException {
-   List<String> own = queue;
-   waiters++;
-   while (own.isEmpty()) {
-     wait();
-   }
-   return own.removeFirst();
- }
+        /** It has the list in hand while it waits. */
+        synchronized String awaitInList() throws InterruptedException {
+            List<String> own = queue;
+            waiters++;
+            while (own.isEmpty()) {
+                wait();
+            }
+            return own.removeFirst();
+        }
 
- synchronized int waiters() {
-   return waiters;
- }
+        synchronized int waiters() {
+            return waiters;
+        }
 
- synchronized boolean post(String item) {
-   queue.add(item);
-   notify();
-   return isAttempt();
- }
-}
+        synchronized boolean post(String item) {
+            queue.add(item);
+            notify();
+            return isAttempt();
+        }
+    }
 
-@Test
-void aWaiterThatHoldsAPartSeesWhatIsPutInIt() throws Exception {
- Desk practice = Weft.get(Desk.class, "{" + key + "}practice");
- Desk desk = Weft.get(Desk.class, "{" + key + "}");
- untilAttempted(() -> practice.post("x"));
- LogicalThread<String> waiter = Weft.start(desk::awaitInList);
- while (desk.waiters() == 0) {
-   Thread.sleep(1);
- }
- assertThat(desk.post("parcel")).isFalse();
- assertThat(waiter.join()).isEqualTo("parcel");
-}
+    @Test
+    void aWaiterThatHoldsAPartSeesWhatIsPutInIt() throws Exception {
+        Desk practice = Weft.get(Desk.class, "{" + key + "}practice");
+        Desk desk = Weft.get(Desk.class, "{" + key + "}");
+        untilAttempted(() -> practice.post("x"));
+        LogicalThread<String> waiter = Weft.start(desk::awaitInList);
+        while (desk.waiters() == 0) {
+            Thread.sleep(1);
+        }
+        assertThat(desk.post("parcel")).isFalse();
+        assertThat(waiter.join()).isEqualTo("parcel");
+    }
 }

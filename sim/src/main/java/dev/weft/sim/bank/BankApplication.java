@@ -1,6 +1,5 @@
 package dev.weft.sim.bank;
 
-import dev.weft.thread.api.BriefCall;
 import dev.weft.RefusedError;
 import dev.weft.model.Draft;
 import dev.weft.model.Ref;
@@ -8,6 +7,7 @@ import dev.weft.model.Replaced;
 import dev.weft.model.StateDiff;
 import dev.weft.sim.cluster.Stack;
 import dev.weft.thread.api.Application;
+import dev.weft.thread.api.BriefCall;
 import dev.weft.thread.api.Encoding;
 import dev.weft.thread.api.Invoking;
 import dev.weft.thread.api.Lifecycle;
@@ -117,11 +117,12 @@ final class BankApplication implements Invoking, Lifecycle, Encoding, Undoing {
     }
 
     @Override
-public @Nullable BriefCall maybeBrief(Ref ref, byte[] request) {
- return isAccount(ref) ? null : rest.invoking().maybeBrief(ref, request);
-}
+    public @Nullable BriefCall maybeBrief(Ref ref, byte[] request) {
+        return isAccount(ref) ? null : rest.invoking().maybeBrief(ref, request);
+    }
 
-@Override public Map<String, String> storedNames() {
+    @Override
+    public Map<String, String> storedNames() {
         return Map.of(TYPE, TYPE);
     }
 

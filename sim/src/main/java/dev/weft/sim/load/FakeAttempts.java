@@ -112,14 +112,14 @@ final class FakeAttempts extends BriefCall {
             return;
         }
         if (child.kind == Step.Kind.GIVE) {
- if (body.permits > 0) {
-   events.add(() -> workload.observers.sparePermit(child));
-   return;
- }
- body.permits++;
- attempt.signal(workload.timeline.chance(0.2));
-}
-Write write = workload.newWrite(old, step.plan);
+            if (body.permits > 0) {
+                events.add(() -> workload.observers.sparePermit(child));
+                return;
+            }
+            body.permits++;
+            attempt.signal(workload.timeline.chance(0.2));
+        }
+        Write write = workload.newWrite(old, step.plan);
         events.add(() -> {
             write.released = true;
             step.writes.add(write);

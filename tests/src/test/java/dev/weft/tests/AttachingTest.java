@@ -8,6 +8,7 @@ import dev.weft.Weft;
 import dev.weft.local.ClusterSpec;
 import dev.weft.tests.harness.TestApps;
 import dev.weft.tests.harness.TestCluster;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -114,8 +115,10 @@ class AttachingTest {
             Weft.scan(Depot.class, _ -> true, Depot::describe)
                     .sorted()
                     .forEach(state -> System.out.println("state " + state));
-            boolean any = IntStream.range(0, 300)
-                    .anyMatch(i -> Depot.of(0, i % DEPOTS).needsNoThread());
+            boolean any = Weft.within(
+                    Duration.ofMinutes(10),
+                    () -> IntStream.range(0, 300)
+                            .anyMatch(i -> Depot.of(0, i % DEPOTS).needsNoThread()));
             System.out.println(any ? WITHOUT_A_THREAD : "each call had a thread");
         }
 

@@ -101,6 +101,13 @@ final class TailRunner implements Tails {
         private @Nullable Object value;
         private @Nullable Resolved current;
 
+        /** That of a tail which has returned. A tail uses nothing of its frame but the saved locals. */
+        private @Nullable Frame spare;
+
+        // A tail's values are immutable, so equal tails can have the same.
+        private byte @Nullable [] lastFrame;
+        private @Nullable SavedLocals lastLocals;
+
         private Run(ThreadSegment segment, byte[] reply) {
             this.segment = segment;
             this.reply = reply;
@@ -113,7 +120,7 @@ final class TailRunner implements Tails {
 
         @Override
         public MethodName finish(Ref object, byte[] frame) {
-            Frame tail = new Frame(object);
+            Frame tail;
             Resolved resolved;
             try {
                 long place = FrameBytes.hashOfPlace(frame);
@@ -122,13 +129,19 @@ final class TailRunner implements Tails {
                 if (passesUnseen(resolved)) {
                     return resolved.method.method;
                 }
-                SavedLocals locals = bytes.localsOf(frame, resolved.place);
-                tail.beginRewinding(this, locals);
+                if (frame != lastFrame || lastLocals == null) {
+                    lastLocals = bytes.localsOf(frame, resolved.place);
+                    lastFrame = frame;
+                }
+                tail = spare != null ? spare : new Frame(object);
+                spare = null;
+                tail.beginRewinding(this, lastLocals);
             } catch (Throwable thrown) {
                 throw fail(object, thrown);
             }
             try {
                 value = Entry.rewind(segment, tail, resolved);
+                spare = tail;
                 reply = value == null || Immutables.isAtom(value)
                         ? null
                         : messages.returned(value, resolved.method.resultName);

@@ -77,6 +77,8 @@ final class Head extends UnlistedHead implements Loop.Gate, BooleanSupplier {
     /** When that began. */
     long openedNanos;
 
+    boolean awaitsSave;
+
     /** It has left, or is its segment's. */
     boolean isOver;
 
@@ -107,8 +109,8 @@ final class Head extends UnlistedHead implements Loop.Gate, BooleanSupplier {
     }
 
     @Override
-    public boolean isAnswering() {
-        return reply != null;
+    public boolean awaitsSave() {
+        return awaitsSave;
     }
 
     @Override

@@ -146,7 +146,7 @@ public final class PassingHeads {
         }
         meters.served(head.thread, head.ref, visit.method(), head.openedNanos);
         head.reply = Reply.done(visit.reply());
-        answer(head);
+        leave(head, head.caller);
         return null;
     }
 
@@ -160,34 +160,32 @@ public final class PassingHeads {
         head.ref = target;
         head.payload = ended.nextRequest();
         head.depth++;
-        long owner = attaching.isDue() ? 0 : owners.guess(target, head.chain);
+        long owner = owners.guess(target, head.chain);
         if (owner == local.self && mayTry(head)) {
             return open(head);
         }
-        if (owner != local.self && owner != 0 && journeys.canFinishOn(owner) && heads.mayLeave(head, owner)) {
-            leave(head);
-            heads.forward(head, owner, journeys.travelOf(journey, journey.base));
-        } else {
-            giveUp(head);
-        }
+        leave(head, owner);
         return null;
     }
 
-    private void leave(Head head) {
-        unlisted.remove(head);
-        head.isOver = true;
-    }
-
-    /** Comes in a hold in which the head was let pass. */
-    private void answer(Head head) {
-        Reply reply = Objects.requireNonNull(head.reply);
-        if (head.journey != null || attaching.isDue()) {
+    /** Sends the head to that member with its reply or its call, or has it wait for its saves first. Comes in a hold in which it was let pass. */
+    private void leave(Head head, long to) {
+        Reply reply = head.reply;
+        Journey journey = head.journey;
+        boolean canGo = reply != null ? journey == null : to != 0 && to != local.self && journeys.canFinishOn(to);
+        if (!canGo || attaching.isDue()) {
             giveUp(head);
-        } else if (heads.mayLeave(head, head.caller)) {
-            leave(head);
-            heads.answer(head, reply);
-        } else {
+        } else if (!heads.mayLeave(head, to)) {
+            head.awaitsSave = true;
             sets.save(head.deps, () -> saved(head));
+        } else {
+            unlisted.remove(head);
+            head.isOver = true;
+            if (reply != null) {
+                heads.answer(head, reply);
+            } else if (journey != null) {
+                heads.forward(head, to, journeys.travelOf(journey, journey.base));
+            }
         }
     }
 
@@ -197,7 +195,7 @@ public final class PassingHeads {
             return;
         }
         if (sets.isSaved(head.deps) && heads.letsPass(head)) {
-            answer(head);
+            leave(head, head.reply != null ? head.caller : owners.guess(head.ref, head.chain));
         } else {
             giveUp(head);
         }

@@ -300,7 +300,7 @@ public final class Heartbeats {
         queues.tick();
         // The time limits on a save count from when its wait is listed.
         segments.unlisted.listIf(
-                head -> now - head.arrivedNanos > (head.isAnswering() ? Limits.TICK_NANOS : LONGEST_UNLISTED_NANOS));
+                head -> now - head.arrivedNanos > (head.awaitsSave() ? Limits.TICK_NANOS : LONGEST_UNLISTED_NANOS));
         pressed.removeIf(segment -> !awaitsReport(segment));
         if (!scan.isUnderWay() && (vouchers.takeHeadUncovered() || now - nextScanNanos >= 0)) {
             nextScanNanos = now + PERIOD_NANOS - Limits.TICK_NANOS / 2;

@@ -62,9 +62,11 @@ public record Tail(
         }
     }
 
-    /** Innermost first. */
+    /** Innermost first. Neighbours with equal frames mostly get one array. */
     public static List<Tail> readAll(byte[] tails) {
         List<Tail> all = new ArrayList<>(8);
+        byte[] frame = Bytes.NONE;
+        int lastWhole = 0;
         for (int end = tails.length; end > 0; ) {
             long lengths = Bytes.i64(tails, end - LENGTHS);
             int whole = Bytes.i32(tails, end - WHOLE);
@@ -75,12 +77,18 @@ public record Tail(
             long ofWhole = Bytes.i64(tails, (whole >>> 1) - LENGTHS);
             int wholeFrame = frameOf(tails, whole >>> 1, ofWhole);
             int wholeName = wholeFrame - Lengths.ownName(ofWhole);
+            boolean isAsWhole = end == whole >>> 1
+                    || (Lengths.ownFrame(lengths) == 0 && Lengths.sharedFrame(lengths) == Lengths.ownFrame(ofWhole));
+            if (!isAsWhole || lastWhole != whole >>> 1) {
+                frame = join(tails, wholeFrame, Lengths.sharedFrame(lengths), frameAt, times);
+            }
+            lastWhole = isAsWhole ? whole >>> 1 : 0;
             all.add(new Tail(
                     new Ref(
                             join(tails, wholeName, Lengths.sharedName(lengths), start, frameAt),
                             Bytes.i64(tails, end - HASH),
                             false),
-                    join(tails, wholeFrame, Lengths.sharedFrame(lengths), frameAt, times),
+                    frame,
                     Bytes.i64(tails, end - LEFT),
                     Bytes.i64(tails, end - NANOS),
                     hasTimes ? Bytes.i64(tails, times) : 0,

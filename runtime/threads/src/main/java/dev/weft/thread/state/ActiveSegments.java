@@ -1,9 +1,6 @@
 package dev.weft.thread.state;
 
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * The segments that the time limits look at once a period. A segment is one of them from its beginning, and is left out while
@@ -14,7 +11,7 @@ import java.util.Set;
  */
 public final class ActiveSegments {
     private final SegmentList segments = new SegmentList();
-    private final Set<ThreadSegment> watchful = new LinkedHashSet<>();
+    private final SegmentList watchful = new SegmentList();
 
     void addNew(ThreadSegment segment) {
         segment.activeSlot = segments.add(segment);
@@ -44,14 +41,14 @@ public final class ActiveSegments {
 
     /** Call again when a segment may have stopped being dormant. */
     public void watchIfLeftOut(ThreadSegment segment) {
-        if (!segment.isActive() && !segment.sleepsThroughFaults()) {
-            watchful.add(segment);
+        if (!segment.isActive() && segment.watchfulSlot < 0 && !segment.sleepsThroughFaults()) {
+            segment.watchfulSlot = watchful.add(segment);
         }
     }
 
     /** A copy. */
     public List<ThreadSegment> watchful() {
-        return new ArrayList<>(watchful);
+        return watchful.copy();
     }
 
     public void remove(ThreadSegment segment) {
@@ -65,8 +62,10 @@ public final class ActiveSegments {
     }
 
     private void uncover(ThreadSegment segment) {
-        if (!watchful.isEmpty()) {
-            watchful.remove(segment);
+        int slot = segment.watchfulSlot;
+        if (slot >= 0) {
+            watchful.remove(slot).watchfulSlot = slot;
+            segment.watchfulSlot = -1;
         }
         Blanket blanket = segment.blanket;
         if (blanket != null) {

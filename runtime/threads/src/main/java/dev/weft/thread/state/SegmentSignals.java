@@ -7,6 +7,8 @@ import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.spi.InterruptWatch;
 import dev.weft.spi.Signals;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.jvm.InterruptWatches;
 import dev.weft.thread.message.Baggage;
 import dev.weft.wire.Bytes;
@@ -28,6 +30,9 @@ public final class SegmentSignals extends Signals {
     private static final int SENT = LEFT + Long.BYTES;
     private static final int URGENT = SENT + Long.BYTES;
     private static final int REST = URGENT + 1;
+
+    /** No head does anything after it has been without a segment for this long; see {@code Progress.afterPassing}. */
+    private static final long PASSING_NANOS = 600 * Limits.MILLI;
 
     /** What the head has brought, until something here needs it. On most hops nothing does, and it goes on as it came. */
     private byte @Nullable [] unopened;
@@ -121,6 +126,27 @@ public final class SegmentSignals extends Signals {
         Out out = new Out().i64(0).i64(0).bool(mayEndEntry());
         Baggage.writeNumbers(out, numbers);
         return out.toBytes();
+    }
+
+    /**
+     * Whether a head that has just brought these signals needs no timer for as long as it can stay without a segment, and no look
+     * before it takes a free monitor.
+     */
+    public static boolean mayPass(byte[] packed, LocalMember local) {
+        return packed[URGENT] == 0 && (Bytes.i64(packed, LEFT) == 0 || nanosLeft(packed, local, 0) > PASSING_NANOS);
+    }
+
+    /** Such a head leaves, after a stay of that long. */
+    public static void pass(byte[] packed, LocalMember local, long stayNanos) {
+        if (Bytes.i64(packed, LEFT) != 0) {
+            Bytes.setI64(packed, LEFT, Math.max(1, nanosLeft(packed, local, stayNanos)));
+        }
+        Bytes.setI64(packed, SENT, local.membership.toLatestClusterTime(local.loop.heldNanos()));
+    }
+
+    private static long nanosLeft(byte[] packed, LocalMember local, long stayNanos) {
+        long journey = local.membership.nanosSince(Bytes.i64(packed, SENT), local.loop.heldNanos());
+        return Bytes.i64(packed, LEFT) - Math.max(journey, stayNanos);
     }
 
     /** Comes once the segment has the head and its status. */

@@ -23,10 +23,13 @@ public abstract sealed class SegmentVoucher extends SegmentInterrupts permits Se
     /** An interrupt has been raised since it lapsed. */
     private volatile boolean interrupted;
 
-    // ActiveSegments keeps these two. A segment has at most one of them.
+    // ActiveSegments keeps these three. An active segment has neither of the last two.
 
     /** Its place in that list, or -1. */
     int activeSlot = -1;
+
+    /** Its place among the watchful, or -1. */
+    int watchfulSlot = -1;
 
     @Nullable
     Blanket blanket;

@@ -18,8 +18,8 @@ public abstract class UnlistedHead {
     /** A cluster time; see {@link SegmentVoucher}. */
     public abstract long vouchedUntil();
 
-    /** Whether its call has run, and only the reply waits. */
-    public abstract boolean isAnswering();
+    /** Whether it has done its work here, and leaves once its records are saved. */
+    public abstract boolean awaitsSave();
 
     /** It arrives in its thread's segment, which is made if there is none. */
     protected abstract void list();

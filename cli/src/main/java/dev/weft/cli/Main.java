@@ -8,6 +8,7 @@ import dev.weft.cli.admin.BackupCommand;
 import dev.weft.cli.admin.CheckAppCommand;
 import dev.weft.cli.admin.DrainCommand;
 import dev.weft.cli.admin.ExportCommand;
+import dev.weft.cli.admin.FleetRollCommand;
 import dev.weft.cli.admin.GetCommand;
 import dev.weft.cli.admin.MigrateCommand;
 import dev.weft.cli.admin.RestoreCommand;
@@ -82,6 +83,7 @@ public final class Main {
             ExportCommand.class,
             ConsoleCommand.class,
             DrainCommand.class,
+            FleetRollCommand.class,
             CheckAppCommand.class,
             MigrateCommand.class,
             UpgradeCommand.class,

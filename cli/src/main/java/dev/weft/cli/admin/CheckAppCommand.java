@@ -64,6 +64,7 @@ public final class CheckAppCommand implements Callable<Integer> {
         new PlainReport(next).warn();
         AppCheck.run(ClusterConfig.load(dir), next, running, unchecked.isAccepted)
                 .forEach(System.out::println);
+        EditedMethods.between(running, next).forEach(System.out::println);
         return 0;
     }
 

@@ -36,16 +36,20 @@ public final class RollTurn implements AutoCloseable {
 
     /** Empty while another process has it. */
     static Optional<RollTurn> take(LocalCluster cluster) {
+        return lock(cluster.dir()).map(lock -> new RollTurn(cluster, lock));
+    }
+
+    /** The turn of any roll that works from that folder, until the channel is closed. Empty while another process has it. */
+    static Optional<FileChannel> lock(Path dir) {
         try {
-            FileChannel lock =
-                    FileChannel.open(cluster.dir().resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            FileChannel lock = FileChannel.open(dir.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
             if (lock.tryLock() == null) {
                 lock.close();
                 return Optional.empty();
             }
-            return Optional.of(new RollTurn(cluster, lock));
+            return Optional.of(lock);
         } catch (IOException e) {
-            throw unwritable(cluster.dir(), e);
+            throw unwritable(dir, e);
         }
     }
 
@@ -120,7 +124,7 @@ public final class RollTurn implements AutoCloseable {
         }
     }
 
-    private static UserError unwritable(Path dir, IOException e) {
+    static UserError unwritable(Path dir, IOException e) {
         return new UserError("cannot write in " + dir + " (" + e + "); run the command as its owner", e);
     }
 

@@ -33,6 +33,14 @@ public final class StatusCommand implements Callable<Integer> {
     @Option(names = "--wait", paramLabel = "SECONDS", description = "First waits up to this long for it to be ready.")
     int waitSeconds;
 
+    @Option(
+            names = "--machine",
+            paramLabel = "NAME",
+            description =
+                    "Judges only that machine: its processes must be up, and its shards must have all their copies.")
+    @Nullable
+    String machine;
+
     private record Report(
             boolean ready,
             List<String> whyNotReady,
@@ -51,6 +59,8 @@ public final class StatusCommand implements Callable<Integer> {
             List<MemoryUse> memory,
             List<String> warnings) {}
 
+    private record MachineReport(boolean ready, List<String> whyNotReady) {}
+
     private record Row(
             String name,
             String role,
@@ -68,6 +78,9 @@ public final class StatusCommand implements Callable<Integer> {
         Report report;
         try (Admin admin = Admin.connect(dir.config());
                 MigrationWatch migration = new MigrationWatch(dir.config())) {
+            if (machine != null) {
+                return judge(admin, machine);
+            }
             status = waitSeconds > 0 ? afterWait(admin) : admin.status(Tool.ANSWER_LIMIT);
             Survey survey = migration.survey(status);
             report = report(status, MigrationStatus.of(survey, false), MemoryUse.of(survey));
@@ -78,6 +91,16 @@ public final class StatusCommand implements Callable<Integer> {
             print(report, status);
         }
         return report.ready() ? 0 : 1;
+    }
+
+    private int judge(Admin admin, String name) throws InterruptedException {
+        List<String> whyNot = MachineReadiness.await(admin, name, Duration.ofSeconds(waitSeconds));
+        if (json) {
+            Console.printJson(new MachineReport(whyNot.isEmpty(), whyNot));
+        } else {
+            System.out.println(whyNot.isEmpty() ? "Ready." : "Not ready: " + String.join("; ", whyNot));
+        }
+        return whyNot.isEmpty() ? 0 : 1;
     }
 
     /** A wait that is in vain still ends with the report, which says what is wrong. */

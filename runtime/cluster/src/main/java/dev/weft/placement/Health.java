@@ -1,8 +1,11 @@
 package dev.weft.placement;
 
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -20,26 +23,49 @@ public record Health(int served, int fullyCopied, List<String> troubles, List<St
 
     private static final int SHOWN = 10;
 
-    public static Health of(Layout layout) {
+    private enum State {
+        UNSERVED,
+        LACKING,
+        CROWDED,
+        FULLY_COPIED
+    }
+
+    /** Tells of each shard whether it counts as {@link #fullyCopied}. */
+    public static IntPredicate fullyCopied(Layout layout) {
+        IntFunction<State> states = statesOf(layout);
+        return shard -> states.apply(shard) == State.FULLY_COPIED;
+    }
+
+    private static IntFunction<State> statesOf(Layout layout) {
         List<Node> nodes = layout.nodes();
         long copies = Math.min(
                 Planner.COPIES, nodes.stream().filter(node -> !node.draining()).count());
         Domain domain = layout.widest();
         long spread = Math.max(Math.min(copies, domain.count(nodes, Node::open)), Planner.leastSpread(nodes, domain));
-        int unserved = 0;
-        int lacking = 0;
-        int crowded = 0;
-        for (int shard = 0; shard < layout.count(); shard++) {
+        return shard -> {
             Entry entry = layout.entry(shard);
             IntList voters = entry.voters();
             if (layout.isRecovering(shard) || layout.lacksQuorum(shard)) {
-                unserved++;
-            } else if (!entry.whole() || voters.size() < copies || layout.sound(voters) < voters.size()) {
-                lacking++;
-            } else if (layout.count(domain, voters, Node::sound) < spread) {
-                crowded++;
+                return State.UNSERVED;
             }
+            if (!entry.whole() || voters.size() < copies || layout.sound(voters) < voters.size()) {
+                return State.LACKING;
+            }
+            return layout.count(domain, voters, Node::sound) < spread ? State.CROWDED : State.FULLY_COPIED;
+        };
+    }
+
+    public static Health of(Layout layout) {
+        List<Node> nodes = layout.nodes();
+        Domain domain = layout.widest();
+        IntFunction<State> states = statesOf(layout);
+        Object2IntOpenHashMap<State> counts = new Object2IntOpenHashMap<>();
+        for (int shard = 0; shard < layout.count(); shard++) {
+            counts.addTo(states.apply(shard), 1);
         }
+        int unserved = counts.getInt(State.UNSERVED);
+        int lacking = counts.getInt(State.LACKING);
+        int crowded = counts.getInt(State.CROWDED);
         List<String> troubles = new ArrayList<>();
         if (unserved + lacking > 0) {
             troubles.add("of " + layout.count() + " shards, " + unserved + " are not served and " + lacking

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntImmutableList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -98,6 +99,17 @@ public final class Layout implements ShardMap {
     /** The shards whose entries pass the test, ascending. */
     public IntList shards(Predicate<Entry> which) {
         return IntImmutableList.toList(IntStream.range(0, entries.length).filter(shard -> which.test(entries[shard])));
+    }
+
+    /** The shards of which one of those nodes has a copy, or is being given one. */
+    public BitSet shardsOf(Predicate<Node> which) {
+        boolean[] isMeant = new boolean[nodes.length];
+        Arrays.stream(nodes).filter(which).forEach(node -> isMeant[node.id()] = true);
+        BitSet shards = new BitSet();
+        for (int shard = 0; shard < entries.length; shard++) {
+            shards.set(shard, entries[shard].keepers().anyMatch(node -> isMeant[node]));
+        }
+        return shards;
     }
 
     @Override

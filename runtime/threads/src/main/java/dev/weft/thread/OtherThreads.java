@@ -2,6 +2,7 @@ package dev.weft.thread;
 
 import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
+import dev.weft.inspect.DrainReport;
 import dev.weft.loop.HiddenInterrupts;
 import dev.weft.loop.Loop;
 import dev.weft.model.ThreadId;
@@ -277,10 +278,15 @@ final class OtherThreads {
     }
 
     boolean isBusy(long member, boolean fails) {
+        return drainReportOf(member, fails).isBusy();
+    }
+
+    DrainReport drainReportOf(long member, boolean fails) {
         awaitViewOf(new ThreadId(member, 0));
-        return awaitAnswer(current.awaitThreadParts(here -> here.joins().askBusy(member, fails))
-                        .reply())
-                .yes();
+        return DrainReport.read(awaitAnswer(
+                        current.awaitThreadParts(here -> here.joins().askBusy(member, fails))
+                                .reply())
+                .payload());
     }
 
     /** A dead thread has no effect on others, and a live one lets nothing unsaved escape to them. */

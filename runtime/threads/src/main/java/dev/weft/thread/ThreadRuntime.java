@@ -1,5 +1,6 @@
 package dev.weft.thread;
 
+import dev.weft.inspect.DrainReport;
 import dev.weft.inspect.Witness;
 import dev.weft.link.Links;
 import dev.weft.loop.Loop;
@@ -188,6 +189,11 @@ public final class ThreadRuntime
     /** Whether that member has a thread, or an object on loan: leaving now would fail the thread. Asks it. */
     public boolean isBusy(long member) {
         return others.isBusy(member);
+    }
+
+    /** As {@link #isBusy}, with the threads that cannot move from it. */
+    public DrainReport drainReportOf(long member) {
+        return others.drainReportOf(member, false);
     }
 
     /** Has that member fail its threads, and returns whether it is still busy. One that has a stuck thread is not. */

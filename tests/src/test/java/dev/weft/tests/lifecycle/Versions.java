@@ -14,8 +14,7 @@ import javax.tools.ToolProvider;
 record Versions(Path folder) {
     /** Its main method prints what the expression gives for each of 40 accounts, without repeats. */
     Path compile(String version, String fields, String expression) throws IOException {
-        Path classes = Files.createDirectories(folder.resolve(version));
-        Path source = Files.writeString(classes.resolve("Account.java"), """
+        return compile(version, """
                 @dev.weft.Shared
                 public class Account {
                     %s
@@ -32,6 +31,11 @@ record Versions(Path folder) {
                     }
                 }
                 """.formatted(fields, expression));
+    }
+
+    Path compile(String version, String account) throws IOException {
+        Path classes = Files.createDirectories(folder.resolve(version));
+        Path source = Files.writeString(classes.resolve("Account.java"), account);
         String classPath = TestCluster.locationOf(Shared.class) + ":" + TestCluster.APP;
         assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, "-cp", classPath, source.toString()))
                 .isZero();

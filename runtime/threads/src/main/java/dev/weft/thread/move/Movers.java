@@ -412,7 +412,7 @@ public final class Movers {
             return false;
         }
         if (edited != null) {
-            refuse(move, edited, "its method has been edited on " + local.nameOf(destination.member));
+            refuse(move, edited, "its method has been edited");
             return false;
         }
         if (move.edit != null) {

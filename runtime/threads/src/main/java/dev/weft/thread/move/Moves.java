@@ -6,6 +6,9 @@ import dev.weft.thread.call.Resumptions;
 import dev.weft.thread.call.SynchronizedBlocks;
 import dev.weft.thread.edit.ChainEdits;
 import dev.weft.thread.message.Inbox;
+import dev.weft.thread.state.ThreadSegment;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /** Puts this package's parts together. */
 public final class Moves {
@@ -28,6 +31,18 @@ public final class Moves {
                 parts.local(), parts.app(), parts.residents(), parts.monitors(), parts.origin(), blocks, resumptions);
         adoptions = new Adoptions(parts, landings);
         parts.loans().moveObjectsBy(movers::borrowed, landings::land);
+    }
+
+    /** The threads that keep borrowed objects here, each with the reason. */
+    public Map<ThreadSegment, String> threadsInTheWay() {
+        Map<ThreadSegment, String> reasons = new LinkedHashMap<>();
+        for (Obstacle obstacle : movers.obstacles().values()) {
+            ThreadSegment thread = obstacle.thread();
+            if (thread != null) {
+                reasons.put(thread, obstacle.why());
+            }
+        }
+        return reasons;
     }
 
     /** Comes after the view's evictions have killed the threads whose edits are open. */

@@ -1,0 +1,93 @@
+package dev.weft.cli.admin;
+
+import com.google.gson.Gson;
+import com.google.gson.JsonParseException;
+import dev.weft.config.PrivateFiles;
+import dev.weft.local.UserError;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** How far {@code weft roll} has come. Each step is noted in the cluster's folder before it is taken, so that another run can go on from there. */
+final class RollNotes {
+    private static final String FILE = "roll.json";
+
+    /** @param away for each machine that the roll is at, the nodes that it is to take back. An operator has drained the others */
+    private record Stored(Set<String> done, Map<String, List<String>> away) {}
+
+    private final Path dir;
+    private final Path file;
+    private final Set<String> done = new TreeSet<>();
+    private final Map<String, List<String>> away = new TreeMap<>();
+
+    RollNotes(Path dir) {
+        this.dir = dir;
+        file = dir.resolve(FILE);
+        try {
+            Stored stored = new Gson().fromJson(Files.readString(file), Stored.class);
+            if (stored == null || stored.done == null || stored.away == null) {
+                throw new JsonParseException("it lacks a part");
+            }
+            done.addAll(stored.done);
+            away.putAll(stored.away);
+        } catch (NoSuchFileException _) {
+            // No roll is under way.
+        } catch (IOException | JsonParseException e) {
+            throw new UserError(
+                    "cannot read " + file + " (" + e.getMessage() + "); delete it to roll every machine", e);
+        }
+    }
+
+    Set<String> done() {
+        return Set.copyOf(done);
+    }
+
+    Map<String, List<String>> away() {
+        return new TreeMap<>(away);
+    }
+
+    /** The machines that an earlier run has left drained stay noted. */
+    void beginAnew() {
+        done.clear();
+        save();
+    }
+
+    void leaves(String machine, List<String> nodes) {
+        away.put(machine, nodes);
+        save();
+    }
+
+    /** It has been taken back without its restart. */
+    void stays(String machine) {
+        away.remove(machine);
+        save();
+    }
+
+    void isBack(String machine) {
+        away.remove(machine);
+        done.add(machine);
+        save();
+    }
+
+    void end() {
+        try {
+            Files.deleteIfExists(file);
+        } catch (IOException e) {
+            throw RollTurn.unwritable(dir, e);
+        }
+    }
+
+    private void save() {
+        try {
+            PrivateFiles.replace(file, new Gson().toJson(new Stored(done, away)));
+        } catch (IOException e) {
+            throw RollTurn.unwritable(dir, e);
+        }
+    }
+}

@@ -118,7 +118,9 @@ public final class Lobby {
 
     /** For a head that has just come, and is unlisted. */
     void receive(Head head) {
-        if (ordinary.isOpen()) {
+        if (head.behind != null) {
+            local.loop.submit(head, head); // a callback belongs to work that has begun here
+        } else if (ordinary.isOpen()) {
             local.loop.submit(head, head);
             ordinary.passed();
         } else {
@@ -164,7 +166,7 @@ public final class Lobby {
      * here has begun already, and must not be turned away.
      */
     private static boolean mayWait(IncomingCalls.Incoming call) {
-        return call.op == Op.INVOKE && !call.delayed && !Resumption.isOne(call.payload) && call.segment.mayEnterLobby();
+        return call.op == Op.INVOKE && !call.delayed && !Resumption.isOne(call.payload) && call.segment.outcall() == null && call.segment.mayEnterLobby();
     }
 
     /** Crowds are turned away first, and all calls before the memory is too full for writes. */

@@ -32,6 +32,9 @@ final class Training {
     private static final List<String> UNPROFILED =
             List.of("-XX:TieredStopAtLevel=1", "-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTRecordTraining");
 
+    /** The trial has a real crash. On a machine so slow that it lasts until a rehearsal, that would only draw it out. */
+    private static final String NO_REHEARSAL = "-Dweft.rehearseCrash=false";
+
     /** The user's options may name ports, files or a collector that the caches must not depend on. */
     private static final List<String> USER_OPTIONS =
             List.of("WEFT_OPTS", "JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS");
@@ -50,6 +53,7 @@ final class Training {
                         // The role follows the JVM's options, of which the last counts.
                         int role = command.command().indexOf(process.role().toString());
                         command.command().addAll(role, profiled ? PROFILING : UNPROFILED);
+                        command.command().add(role, NO_REHEARSAL);
                         if (cache != null) {
                             command.command().addAll(1, recording(folder.resolve(cache)));
                         }

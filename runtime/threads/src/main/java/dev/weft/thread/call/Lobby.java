@@ -166,7 +166,11 @@ public final class Lobby {
      * here has begun already, and must not be turned away.
      */
     private static boolean mayWait(IncomingCalls.Incoming call) {
-        return call.op == Op.INVOKE && !call.delayed && !Resumption.isOne(call.payload) && call.segment.outcall() == null && call.segment.mayEnterLobby();
+        return call.op == Op.INVOKE
+                && !call.delayed
+                && !Resumption.isOne(call.payload)
+                && call.segment.outcall() == null
+                && call.segment.mayEnterLobby();
     }
 
     /** Crowds are turned away first, and all calls before the memory is too full for writes. */

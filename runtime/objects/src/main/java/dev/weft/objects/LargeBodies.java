@@ -1,5 +1,6 @@
 package dev.weft.objects;
 
+import dev.weft.thread.jvm.HeapUse;
 import dev.weft.model.Draft;
 import dev.weft.model.PatchedState;
 import dev.weft.objects.barrier.PatchReports;
@@ -16,6 +17,9 @@ import org.slf4j.LoggerFactory;
 final class LargeBodies {
     private static final Logger LOG = LoggerFactory.getLogger(LargeBodies.class);
 
+    /** Shadows take about 100 bytes for each object, which is up to this many times the state. A whole save can do without them. */
+    private static final int SHADOWS_PER_BYTE = 4;
+
     private final Values values;
 
     /** The classes in which a change has been found that was not reported. */
@@ -27,7 +31,8 @@ final class LargeBodies {
 
     /** Null if an ordinary save must follow. */
     byte @Nullable [] maybeSave(Identity identity, Object body) {
-        if (identity.lengthOfLastWhole() < PatchedState.LEAST_BYTES || !isTrusted(identity)) {
+        long length = identity.lengthOfLastWhole();
+        if (length < PatchedState.LEAST_BYTES || !isTrusted(identity) || !HeapUse.willHaveRoomFor(SHADOWS_PER_BYTE * length)) {
             identity.setLargeState(null);
             return null;
         }

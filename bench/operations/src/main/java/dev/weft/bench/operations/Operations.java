@@ -33,6 +33,9 @@ public final class Operations {
         all.put("cold", Operations::cold);
         all.put("calls", () -> Lab.on(Lab.spec(3), Operations::calls));
         all.put("changes", () -> Lab.on(Lab.spec(3), Operations::changes));
+        all.put("large-objects", () -> Lab.on(Lab.spec(3), Cliffs::largeObjects));
+        all.put("hot-key", () -> Lab.on(Lab.spec(4), Cliffs::hotKey));
+        all.put("beside-solvers", () -> Lab.on(Lab.spec(4), Cliffs::besideSolvers));
         all.put("cancels", () -> Lab.on(Lab.spec(4), Operations::cancels));
         all.put("data", () -> Lab.on(Lab.spec(3), Data::run));
         all.put("submissions", () -> Lab.on(Lab.spec(3), Operations::submissions));

@@ -46,6 +46,11 @@ public final class HeapUse {
         return !watched || used() + bytes <= LIMIT_BYTES / 3 * 2;
     }
 
+    /** The same, once the garbage is collected. */
+    public static boolean willHaveRoomFor(long bytes) {
+        return !watched || leftByCollection() + bytes <= LIMIT_BYTES / 3 * 2;
+    }
+
     /** Whether the JVM's options say that a collection which is asked for is concurrent. */
     public static boolean mayAskForCollections() {
         return Boolean.getBoolean("weft.collectWhenDoubled");

@@ -12,7 +12,6 @@ import dev.weft.values.graph.ObjectTables;
 import dev.weft.values.registry.CodecRegistry;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.Out;
-import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.ConcurrentModificationException;
 import java.util.List;
@@ -33,8 +32,8 @@ public final class LargeState {
     private final Object body;
     private final Consumer<Object> onUnreported;
 
-    /** They take about 100 bytes for each object, and a whole save can do without them. */
-    private volatile @Nullable SoftReference<Shadows> shadows;
+    /** A soft reference would not do, since each collection that a node asks for clears those. */
+    private volatile @Nullable Shadows shadows;
 
     /** The stored state that the shadows are of. */
     private byte[] base = Bytes.NONE;
@@ -57,8 +56,7 @@ public final class LargeState {
 
     /** Null while nothing needs to be reported. */
     public @Nullable Shadows shadows() {
-        SoftReference<Shadows> held = shadows;
-        return held == null ? null : held.get();
+        return shadows;
     }
 
     /** The body is changed in some way that is not reported. */
@@ -84,7 +82,7 @@ public final class LargeState {
         garbage = 0;
         tables.putTable(body, base, numbering.table());
         if (!made.isUnrepeatable && length >= PatchedState.LEAST_BYTES) {
-            shadows = new SoftReference<>(new Shadows(graphs, codecs, numbering, made.writtenIn(base)));
+            shadows = new Shadows(graphs, codecs, numbering, made.writtenIn(base));
         }
         misses = hasServed ? 0 : Math.min(misses + 1, MOST_MISSES);
         skips = (1 << misses) / 2 - 1;

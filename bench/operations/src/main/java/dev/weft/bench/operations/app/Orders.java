@@ -48,6 +48,9 @@ public final class Orders {
                 case "change" -> changes.change();
                 case "swap" -> changes.swap();
                 case "read" -> changes.read();
+                case "large" -> LargeObjects.run(number, LargeObjects.Shape.valueOf(words[2]), Integer.parseInt(words[3]));
+                case "hot-key" -> HotKey.run(HotKey.Way.valueOf(words[2]), number);
+                case "beside-solvers" -> BesideSolvers.run(BesideSolvers.Loops.valueOf(words[2]), number);
                 case "dijkstra" -> Computing.dijkstra(number);
                 case "library" -> Weft.get(Depot.class, "one").run(Depot.Job.valueOf(words[2]));
                 case "watched" -> Watched.begin();

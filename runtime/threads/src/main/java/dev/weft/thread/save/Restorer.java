@@ -1,5 +1,6 @@
 package dev.weft.thread.save;
 
+import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.model.Replaced;
 import dev.weft.thread.api.Application;
@@ -97,6 +98,7 @@ public final class Restorer {
         boolean deleted = resident.isDeletedInHold() || (resident.kept() != null && !resident.hasState());
         if (!deleted && !hasUndoneTouched(saver, resident)) {
             restore(saver, resident, UnsavedChanges::toUndoWithHold);
+            readyForPatches(resident);
         }
         try (var _ = local.loop.lock()) {
             stopTasks(resident);
@@ -125,6 +127,22 @@ public final class Restorer {
         return resident.isPlain()
                 && ContainerUpdates.of(resident).isEmpty()
                 && app.undoing().tryToUndoTouched(body, resident.patchedState(), !anyHoldsParts);
+    }
+
+    /** Only a whole save makes a body ready for patches, and transactions that are all undone would make none of the committed state. */
+    private void readyForPatches(ResidentObject resident) {
+        Object body = resident.body();
+        if (body != null
+                && resident.kept() != null
+                && !resident.isDiscarded()
+                && Patches.mayServe(resident)
+                && resident.patchedState().base().length == resident.stateLength()) {
+            try {
+                var _ = app.encoding().save(body); // it counts only if it has the bytes that are stored
+            } catch (RefusedError _) {
+                // The next release is refused in the same way, and tells its caller.
+            }
+        }
     }
 
     private static void failUsersOfNewBody(ThreadSegment saver, ResidentObject resident) {

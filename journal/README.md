@@ -37,6 +37,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Escaped state](escaped-state.md)
 - [Proving that classes are plain](plain.md)
 - [Revising a large state](large-states.md)
+- [Saving a large state by patches](patches.md)
 - [Large values, and too little memory](large-values.md)
 - [A budget for a node's memory](memory-budget.md)
 

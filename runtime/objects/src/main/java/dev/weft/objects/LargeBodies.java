@@ -1,10 +1,10 @@
 package dev.weft.objects;
 
-import dev.weft.thread.jvm.HeapUse;
 import dev.weft.model.Draft;
 import dev.weft.model.PatchedState;
 import dev.weft.objects.barrier.PatchReports;
 import dev.weft.objects.shared.Identity;
+import dev.weft.thread.jvm.HeapUse;
 import dev.weft.values.Values;
 import dev.weft.values.patch.LargeState;
 import java.util.Set;
@@ -32,7 +32,9 @@ final class LargeBodies {
     /** Null if an ordinary save must follow. */
     byte @Nullable [] maybeSave(Identity identity, Object body) {
         long length = identity.lengthOfLastWhole();
-        if (length < PatchedState.LEAST_BYTES || !isTrusted(identity) || !HeapUse.willHaveRoomFor(SHADOWS_PER_BYTE * length)) {
+        if (length < PatchedState.LEAST_BYTES
+                || !isTrusted(identity)
+                || !HeapUse.willHaveRoomFor(SHADOWS_PER_BYTE * length)) {
             identity.setLargeState(null);
             return null;
         }

@@ -18,7 +18,9 @@ final class Cliffs {
             client.ask("large 10000 CHANGE 6");
             for (LargeObjects.Shape shape : LargeObjects.Shape.values()) {
                 for (int entries : List.of(10, 100_000)) {
-                    Lab.print(nameOf(shape) + ", " + entries + " entries", client.ask("large " + entries + " " + shape + " 3"));
+                    Lab.print(
+                            nameOf(shape) + ", " + entries + " entries",
+                            client.ask("large " + entries + " " + shape + " 3"));
                 }
             }
             Lab.print("change, 1000000 entries", client.ask("large 1000000 CHANGE 9"));

@@ -36,10 +36,11 @@ public final class BesideSolvers {
         private long visits;
 
         int visit(int hop) {
+            int counted;
             synchronized (this) {
-                visits++;
+                counted = Long.signum(++visits);
             }
-            return hop + 1 == HOPS ? 1 : 1 + stop(hop + 1).visit(hop + 1);
+            return hop + 1 == HOPS ? counted : counted + stop(hop + 1).visit(hop + 1);
         }
     }
 
@@ -61,10 +62,12 @@ public final class BesideSolvers {
 
     static String run(Loops loops, int seconds) throws Exception {
         long answer = search(1);
-        LogicalThread<String> solves = Weft.start(() -> Callers.flatOut(loops == Loops.NONE ? 0 : SOLVERS, seconds, () -> {
-            Router router = Weft.get(Router.class, "R-" + ThreadLocalRandom.current().nextInt(1000));
-            Callers.expect(router.solve(loops == Loops.TIGHT ? 1 : 50_000) == answer, "a route");
-        }));
+        LogicalThread<String> solves =
+                Weft.start(() -> Callers.flatOut(loops == Loops.NONE ? 0 : SOLVERS, seconds, () -> {
+                    Router router = Weft.get(
+                            Router.class, "R-" + ThreadLocalRandom.current().nextInt(1000));
+                    Callers.expect(router.solve(loops == Loops.TIGHT ? 1 : 50_000) == answer, "a route");
+                }));
         List<LogicalThread<Long>> plans = new ArrayList<>();
         long start = System.nanoTime();
         for (long i = 0; i < (long) seconds * PLANS_PER_SECOND; i++) {
@@ -77,7 +80,8 @@ public final class BesideSolvers {
         }
         long[] times = new long[plans.size() * 2 / 3];
         for (int i = 0; i < plans.size(); i++) {
-            times[Math.max(0, i - (plans.size() - times.length))] = plans.get(i).join(); // the first third is not counted
+            times[Math.max(0, i - (plans.size() - times.length))] =
+                    plans.get(i).join(); // the first third is not counted
         }
         Arrays.sort(times);
         return "plans " + Callers.figures(times, seconds * 2 / 3.0) + "; solves " + solves.join();

@@ -57,7 +57,7 @@ public final class HotKey {
             case ATOMIC ->
                 Weft.atomically(() -> {
                     account.chargeWith(hub);
-                    return null;
+                    return true;
                 });
             case BLOCK -> {
                 account.charge();

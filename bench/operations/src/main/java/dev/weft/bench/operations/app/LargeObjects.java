@@ -71,7 +71,8 @@ public final class LargeObjects {
                     case SORTED -> sorted.put(next, parcel());
                     case RECENT -> recent.put(i, new Rate(i));
                     case HEAP -> heap.add(next++);
-                    case NESTED -> nested.computeIfAbsent(i / 10, _ -> new ArrayList<>()).add(parcel());
+                    case NESTED ->
+                        nested.computeIfAbsent(i / 10, _ -> new ArrayList<>()).add(parcel());
                     case LINKED -> link(new Rate(i));
                     case ARRAY -> next++;
                     default -> rates.put("lane-" + i, new Rate(i));
@@ -106,7 +107,8 @@ public final class LargeObjects {
                 }
                 case RECENT -> recent.getOrDefault(at, ring).changes++;
                 case HEAP -> heap.add(heap.remove() + size);
-                case NESTED -> nested.computeIfAbsent(at / 10, _ -> new ArrayList<>()).add(parcel());
+                case NESTED ->
+                    nested.computeIfAbsent(at / 10, _ -> new ArrayList<>()).add(parcel());
                 case LINKED -> {
                     Rate first = ring.next;
                     ring.next = first.next;
@@ -132,10 +134,15 @@ public final class LargeObjects {
             return switch (shape) {
                 case QUEUE -> queue.element().number();
                 case SORTED -> sorted.firstKey();
-                case RECENT -> recent.values().stream().mapToLong(rate -> rate.changes).sum();
+                case RECENT ->
+                    recent.values().stream().mapToLong(rate -> rate.changes).sum();
                 case HEAP -> heap.element();
                 case NESTED -> nested.values().stream().mapToLong(List::size).sum() - size;
-                default -> sum + rates.values().stream().mapToLong(rate -> rate.changes).sum();
+                default ->
+                    sum
+                            + rates.values().stream()
+                                    .mapToLong(rate -> rate.changes)
+                                    .sum();
             };
         }
     }
@@ -153,7 +160,8 @@ public final class LargeObjects {
         tariff.fill(shape, size);
         AtomicLong changes = new AtomicLong();
         String figures = Callers.flatOut(CALLERS, seconds, () -> changes.addAndGet(call(tariff, shape, size)));
-        List<Long> stored = Weft.scan(Tariff.class, _ -> true, one -> one.changes(shape)).toList();
+        List<Long> stored =
+                Weft.scan(Tariff.class, _ -> true, one -> one.changes(shape)).toList();
         Callers.expect(stored.equals(List.of(changes.get())), stored + " changes are stored, of " + changes);
         Weft.delete(Tariff.class, key);
         return figures;

@@ -48,7 +48,8 @@ public final class Orders {
                 case "change" -> changes.change();
                 case "swap" -> changes.swap();
                 case "read" -> changes.read();
-                case "large" -> LargeObjects.run(number, LargeObjects.Shape.valueOf(words[2]), Integer.parseInt(words[3]));
+                case "large" ->
+                    LargeObjects.run(number, LargeObjects.Shape.valueOf(words[2]), Integer.parseInt(words[3]));
                 case "hot-key" -> HotKey.run(HotKey.Way.valueOf(words[2]), number);
                 case "beside-solvers" -> BesideSolvers.run(BesideSolvers.Loops.valueOf(words[2]), number);
                 case "dijkstra" -> Computing.dijkstra(number);

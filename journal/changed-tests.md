@@ -4,7 +4,6 @@ A changed fault test must be as strict as before. A model that wrote none of the
 
 | test | what it lost |
 | --- | --- |
-| `ThreadRules.parked`, a judge of `weft check` | It excuses a waiter with travelling frames by any fault that touched them. So only the simulation requires a thread to survive a passed node |
 | `TableTest` | No misfitting change meets a large value, and the test of allocation covers `edit` but not `write` |
 | `StoredValueTest`, deleted | Nothing checks directly that the trailer survives an edit |
 

@@ -153,6 +153,13 @@ public final class LocalCluster implements AutoCloseable {
         return folder.describe(roster, roster.entry(name));
     }
 
+    /** The command that {@code bin/weft} would run with these arguments, for this cluster. */
+    public ProcessBuilder tool(String... args) {
+        List<String> words = new ArrayList<>(List.of(args));
+        words.add("--dir=" + dir().toAbsolutePath());
+        return weft.command(Role.TOOL, List.of(), words);
+    }
+
     /** The command of a client with the cluster's application. Start it with {@link Lifetime#start}. */
     public ProcessBuilder client(String name, String mainClass, String... args) {
         return weft.client(dir(), folder.app(folder.read()), jvmOptions, name, mainClass, List.of(args));

@@ -1,5 +1,7 @@
 package dev.weft.check.judge;
 
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import dev.weft.check.record.Event;
 import dev.weft.check.record.Fault;
 import java.util.ArrayList;
@@ -14,6 +16,9 @@ final class ThreadRules {
 
     /** A probe that takes longer has waited for its object to be served. */
     private static final long HELD_UP = 1_000_000;
+
+    /** Ample time for a travelling call to settle, and for two nodes to compare their code. */
+    private static final long SETTLING = 2_000_000;
 
     private final Touches touches;
     private final Timeline timeline;
@@ -178,13 +183,11 @@ final class ThreadRules {
     }
 
     private void parked(Operation op, Event.Parked parked) {
-        List<String> route = new ArrayList<>(parked.nodes());
-        route.add(op.client());
         // Once notified, the thread is on its way back, and may have left any of its nodes.
         long waitedUntil =
                 op.find(Event.Notified.class).map(Event.Notified::from).orElse(op.to());
         timeline.during(parked.at(), waitedUntil)
-                .filter(fault -> fault.start() > parked.at() && route.stream().anyMatch(fault::hits))
+                .filter(fault -> fault.start() > parked.at() && mustEnd(op, parked, fault))
                 .filter(fault -> fault.effect().kills() || silences(fault))
                 .findFirst()
                 .ifPresent(fault -> verdict.checkTime(
@@ -193,15 +196,55 @@ final class ThreadRules {
                         FAILURE_LIMIT + timeline.clockError(),
                         () -> "after " + fault.toLine() + ": " + touches.describe(op)));
         if (op.failed() && op.to() <= waitedUntil && !timeline.wideFault(op.to(), op.to())) {
-            // The objects beyond its route have frames that leave, unless their nodes cannot tell that the next has the
-            // same code.
-            boolean mayHaveStayed =
-                    op.objects().length > parked.nodes().size() && touches.any(op, parked.at(), op.to());
+            List<String> route = routeSince(op, parked);
             verdict.check(
                     Rule.PROGRESS,
-                    timeline.hit(route, parked.at(), op.to()) || doomedBeforeParking(op, parked) || mayHaveStayed,
+                    timeline.hit(route, parked.at(), op.to())
+                            || doomedBeforeParking(op, parked)
+                            || mayNeedPassedNodes(op, parked),
                     () -> "no fault touched " + route + ", and yet " + touches.describe(op));
         }
+    }
+
+    /** Whether the fault has hit the waiter's client, or a node that one of its frames cannot have moved from. */
+    private boolean mustEnd(Operation op, Event.Parked parked, Fault fault) {
+        long[] objects = op.objects();
+        for (int i = 0; i < Math.min(objects.length, parked.nodes().size()); i++) {
+            String node = parked.nodes().get(i);
+            Watched.Term term = touches.whereabouts().termAround(op, objects[i], node).orElse(null);
+            // If the next look found a new owner, that may have come just before the fault. The error then tells.
+            if (term != null
+                    && fault.hits(node)
+                    && fault.start() <= (op.ended().error().contains(node + " ") ? term.to() : term.lastSeen())) {
+                return true;
+            }
+        }
+        return fault.hits(op.client());
+    }
+
+    /** The waiter's client, the nodes on which it has parked, and those that its frames' objects may have moved to. */
+    private List<String> routeSince(Operation op, Event.Parked parked) {
+        Stream<String> later = LongStream.of(op.objects())
+                .limit(parked.nodes().size())
+                .mapToObj(object -> touches.whereabouts().of(object, parked.at(), op.to()))
+                .flatMap(List::stream)
+                .filter(stay -> stay.term().to() >= parked.at())
+                .map(Whereabouts.Stay::node);
+        return Stream.of(parked.nodes().stream(), later, Stream.of(op.client()))
+                .flatMap(nodes -> nodes)
+                .distinct()
+                .toList();
+    }
+
+    /**
+     * The objects beyond its route have frames that leave. The thread needs their nodes only until its call has settled, which a fault can put
+     * off; or if one of them was too new to know that the next has the same code.
+     */
+    private boolean mayNeedPassedNodes(Operation op, Event.Parked parked) {
+        return op.objects().length > parked.nodes().size()
+                && touches.any(op, parked.at(), op.to())
+                && (touches.any(op, op.from(), parked.at() + SETTLING)
+                        || touches.whereabouts().hasAnyMoved(op.from() - SETTLING, parked.at()));
     }
 
     /**

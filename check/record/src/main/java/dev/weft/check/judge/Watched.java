@@ -45,6 +45,10 @@ final class Watched {
         return Objects.requireNonNullElse(ready.ceiling(time), Long.MAX_VALUE);
     }
 
+    boolean hasChanged(long from, long to) {
+        return !owners.subMap(from, true, to + THREE_LOOKS, true).isEmpty();
+    }
+
     boolean hasOwners() {
         return !owners.isEmpty();
     }

@@ -1,5 +1,6 @@
 package dev.weft.check.judge;
 
+import java.util.Optional;
 import dev.weft.check.record.Event;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -61,6 +62,18 @@ final class Whereabouts {
                 .filter(stay ->
                         stay.term.from() - timeline.clockError() <= to && from <= stay.to + timeline.clockError())
                 .toList();
+    }
+
+    /** The time for which the node had owned the object's shard when the operation began, if it did. */
+    Optional<Watched.Term> termAround(Operation op, long object, String node) {
+        return watched.terms(object).stream()
+                .filter(term -> term.node().equals(node) && term.firstSeen() <= op.from() && op.from() <= term.to())
+                .findAny();
+    }
+
+    /** Whether some shard has gone to a new owner in this span. */
+    boolean hasAnyMoved(long from, long to) {
+        return watched.hasChanged(from, to);
     }
 
     private List<Stay> trace(long object) {

@@ -1,5 +1,7 @@
 package dev.weft.check.judge;
 
+import java.util.stream.LongStream;
+import dev.weft.model.Ref;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.check.record.Event;
@@ -239,6 +241,74 @@ class WhereaboutsTest extends PlantedRecord {
         assertBroken(Rule.PROGRESS);
     }
 
+    @Test
+    void letsAWaiterOutliveANodeThatItsObjectHasLeft() throws IOException {
+        owner(30_000, "node-1");
+        fault(40_000, 41_000, "killed node-2");
+        op(Kind.WAIT, 20_000, 60_000, op -> List.of(calls(op, OBJECT), parkedAt(op, 20_200)));
+        assertBroken();
+    }
+
+    @Test
+    void catchesAWaiterThatOutlivesTheOwnerOfItsObject() throws IOException {
+        fault(40_000, 41_000, "killed node-2");
+        owner(43_000, "node-1");
+        op(Kind.WAIT, 20_000, 60_000, op -> List.of(calls(op, OBJECT), parkedAt(op, 20_200)));
+        assertBroken(Rule.P6);
+    }
+
+    @Test
+    void excusesAWaiterByTheNodeThatItsObjectHasMovedTo() throws IOException {
+        owner(30_000, "node-1");
+        fault(40_000, 41_000, "killed node-1");
+        waiterFailed(20_000, 20_200, 40_100);
+        assertBroken();
+    }
+
+    @Test
+    void catchesAWaiterThatADrainFails() throws IOException {
+        owner(30_000, "node-1");
+        fault(29_000, 35_000, "harmless node-2 # roll");
+        waiterFailed(20_000, 20_200, 34_000);
+        assertBroken(Rule.PROGRESS);
+    }
+
+    @Test
+    void catchesAWaiterThatFailsWithANodeWhichItHasPassedLongBefore() throws IOException {
+        failWithAPassedNode(40_000);
+        assertBroken(Rule.PROGRESS);
+    }
+
+    @Test
+    void excusesAWaiterThatFailsWithANodeWhichItHasJustPassed() throws IOException {
+        failWithAPassedNode(20_300);
+        assertBroken();
+    }
+
+    /** Its first object is on node-2 and its second on node-1. */
+    private void failWithAPassedNode(long faultAt) {
+        events.clear();
+        events.add(new Event.Owners(at(-250), at(0), List.of("node-2", "node-1")));
+        fault(faultAt, faultAt + 1_000, "killed node-1");
+        op(
+                Kind.WAIT,
+                20_000,
+                faultAt + 100,
+                Outcome.FAILED,
+                op -> List.of(calls(op, inShard(0), inShard(1)), parkedAt(op, 20_200)));
+    }
+
+    private static long inShard(int shard) {
+        return LongStream.iterate(1, object -> object * 31 + 7)
+                .filter(object -> Ref.shard(object, 2) == shard)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static Event parkedAt(long op, long millis) {
+        return new Event.Parked(op, at(millis), List.of("node-2"));
+    }
+
     private void used(long from, long to, String node) {
         op(Kind.HOLD, from, to, op -> List.of(calls(op, OBJECT), new Event.Visited(op, at(to), List.of(node))));
     }
@@ -253,6 +323,6 @@ class WhereaboutsTest extends PlantedRecord {
                 from,
                 to,
                 Outcome.FAILED,
-                op -> List.of(calls(op, OBJECT), new Event.Parked(op, at(parked), List.of("node-2"))));
+                op -> List.of(calls(op, OBJECT), parkedAt(op, parked)));
     }
 }

@@ -18,6 +18,12 @@ public enum FaultKind {
     LONG_PAUSE(Needs.NOTHING, Scope.ANY_PROCESS),
     /** Three to seven pauses of 0.3 to 2.7 s, with 5 to 400 ms between them. */
     BLIPS(Needs.NOTHING, Scope.ANY_PROCESS),
+    /** A node is drained, and taken back. That excuses nothing. */
+    DRAIN(Needs.NOTHING, Scope.NODE),
+    /** The same, but it is killed and started again once it is empty. */
+    ROLL(Needs.NOTHING, Scope.NODE),
+    /** A node is killed while the first objects of a drain move: the drained one, or another. */
+    CRASH_IN_DRAIN(Needs.NOTHING, Scope.NODE),
     /** A controller's machine goes, with its nodes. With root, it falls silent and loses what was not synced. */
     MACHINE(Needs.NOTHING, Scope.MACHINE),
     /** A whole zone goes as that machine does, for 8 to 12 s. */
@@ -67,6 +73,8 @@ public enum FaultKind {
 
     enum Scope {
         ANY_PROCESS,
+        /** It needs the other nodes, to take that one's objects. */
+        NODE,
         DISK,
         /** May destroy saved data, which is promised to survive one such fault at a time. */
         DISK_CONTENTS,
@@ -113,6 +121,7 @@ public enum FaultKind {
         }
         return switch (scope) {
             case ANY_PROCESS -> true;
+            case NODE -> victim == Victim.NODE;
             case DISK, DISK_CONTENTS -> victim != Victim.CLIENT;
             case MACHINE, ZONE, CLUSTER -> victim == Victim.LEADER || victim == Victim.FOLLOWER;
         };

@@ -49,6 +49,8 @@ final class Injector {
             case PAUSE -> whilePaused(() -> sleep(2_500, 8_000));
             case LONG_PAUSE -> whilePaused(() -> sleep(8_000, 60_000));
             case BLIPS -> blip();
+            case DRAIN, ROLL -> logged(Effect.HARMLESS, () -> drain(first));
+            case CRASH_IN_DRAIN -> crashInDrain(first);
             case MACHINE, POWER_CUT -> logged(Effect.POWERED_OFF, () -> cutPower(() -> sleep(500, 6_000)));
             case ZONE_KILL -> logged(Effect.POWERED_OFF, () -> cutPower(this::outlastFailover));
             case ZONE_PAUSE -> whilePaused(this::outlastFailover);
@@ -105,6 +107,28 @@ final class Injector {
             action.run();
             stage.signal("CONT", targets);
         });
+    }
+
+    private void drain(String node) throws IOException, InterruptedException, ExecutionException {
+        try (Drains drain = new Drains(stage.cluster(), node)) {
+            if (drain.empty() && kind == FaultKind.ROLL) {
+                stage.kill(targets);
+                stage.start(targets);
+            }
+        }
+    }
+
+    private void crashInDrain(String node) throws IOException, InterruptedException, ExecutionException {
+        List<String> victim = List.of(targets.get(random.nextInt(targets.size())));
+        try (Drains drain = new Drains(stage.cluster(), node)) {
+            drain.begin();
+            sleep(20, 400);
+            logged(Effect.KILLED, victim, () -> {
+                stage.kill(victim);
+                sleep(100, 3_000);
+                stage.start(victim);
+            });
+        }
     }
 
     private void blip() throws IOException, InterruptedException, ExecutionException {

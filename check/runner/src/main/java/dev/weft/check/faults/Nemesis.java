@@ -147,6 +147,7 @@ public final class Nemesis {
                 yield nodes;
             }
             case LOST_TAIL -> with(watch.backupsOf(victim), victim);
+            case CRASH_IN_DRAIN -> List.of(victim, any(stage.named(Role.NODE), List.of(victim)));
             case LINK -> List.of(victim, any(stage.named(Role.NODE), with(busy, victim)));
             default -> List.of(victim);
         };
@@ -201,6 +202,7 @@ public final class Nemesis {
 
     private static boolean isNarrow(Card card) {
         return !card.kind.hitsSeveralNodes()
+                && card.kind.scope != FaultKind.Scope.NODE
                 && card.kind.scope != FaultKind.Scope.MACHINE
                 && card.kind.scope != FaultKind.Scope.ZONE
                 && card.kind.scope != FaultKind.Scope.CLUSTER;

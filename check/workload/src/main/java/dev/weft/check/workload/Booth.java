@@ -21,6 +21,14 @@ public class Booth {
         return errand.via(relays, Errand.extend(List.of()));
     }
 
+    /** The same for a wait. No helper stands between this frame and its call, so it can move with its hold. */
+    synchronized boolean holdWhileAwaiting(List<Courier> couriers, Booth booth, long op) throws InterruptedException {
+        List<String> nodes = List.of(Weft.nodeName());
+        return couriers.isEmpty()
+                ? booth.await(op, nodes)
+                : couriers.getFirst().await(List.copyOf(couriers.subList(1, couriers.size())), booth, op, nodes);
+    }
+
     /** Waits for {@link #answer}. Returns whether every wake-up had a notification. */
     synchronized boolean await(long op, List<String> nodes) throws InterruptedException {
         waiter = op;

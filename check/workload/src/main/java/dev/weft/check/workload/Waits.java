@@ -48,14 +48,17 @@ final class Waits {
         RandomGenerator routes = new SplittableRandom(random.nextLong());
         Session.Helper answerer = session.help(this::answerLater);
         Event.Ended end = session.attempt(op, () -> {
-            List<Relay> relays = session.keys.someRelays(routes.nextInt(3), routes);
+            boolean canMove = routes.nextInt(3) == 0;
+            List<Relay> relays = session.keys.someRelays(canMove ? 0 : routes.nextInt(3), routes);
             List<Courier> couriers = routes.ints(Math.max(0, routes.nextInt(-3, 3)), 0, Keys.RELAYS)
                     .mapToObj(session.keys::courier)
                     .toList();
             Await await = new Await(couriers, booth(), op);
             Booth outer = session.keys.booth("outer-" + name);
             session.calls(op, List.of(outer), relays, List.of(booth()), couriers); // those leave no frame
-            if (!Weft.start(() -> outer.holdDuring(await, relays)).join()) {
+            var waiter = Weft.start(() ->
+                    canMove ? outer.holdWhileAwaiting(couriers, await.booth(), op) : outer.holdDuring(await, relays));
+            if (!waiter.join()) {
                 session.record(new Event.WokeSpuriously(op));
             }
         });

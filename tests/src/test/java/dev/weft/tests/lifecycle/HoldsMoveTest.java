@@ -121,6 +121,10 @@ class HoldsMoveTest {
             notes.add(note);
         }
 
+        synchronized void linger() throws InterruptedException {
+            Thread.sleep(600);
+        }
+
         synchronized void awaitRelease() throws InterruptedException {
             notes.add("waits");
             while (!isReleased) {
@@ -236,6 +240,25 @@ class HoldsMoveTest {
         assertThat(Promises.retrying(shipments.get(2)::summary)).isEqualTo("[begun, no carrier, ended] [0]");
         assertThat(Promises.retrying(shipments.getLast()::summary)).isEqualTo("[begun, ended] [12]");
         assertThat(Promises.retrying(leased::summary)).isEqualTo("[leased] []");
+    }
+
+    @Test
+    void anObjectLeavesBetweenTwoHoldsThatCannotMoveThoughItsQueueNeverEnds() throws Exception {
+        Shipment busy = where(Shipment.class, true);
+        CountDownLatch drained = new CountDownLatch(1);
+        Callable<Boolean> inTurns = () -> {
+            while (drained.getCount() > 0) {
+                busy.linger();
+            }
+            return true;
+        };
+        var threads = Stream.generate(() -> Weft.start(inTurns)).limit(8).toList();
+        assertThat(Faults.weft("drain --deadline 60 " + FIRST)).doesNotContain("deadline");
+        drained.countDown();
+        for (LogicalThread<Boolean> thread : threads) {
+            assertThat(thread.join()).isTrue();
+        }
+        Faults.weft("drain --cancel " + FIRST);
     }
 
     static void planForEver() throws InterruptedException {

@@ -26,7 +26,7 @@ public final class Entries {
         private static final long serialVersionUID = 1;
     }
 
-    /** The object has gone home with its holder while the thread queued. Nothing has been done, and the operation must find it again. */
+    /** The object has gone home while the thread queued, or is about to. Nothing has been done, and the operation must find it again. */
     static final class Gone extends RuntimeException {
         private static final long serialVersionUID = 1;
 
@@ -74,6 +74,7 @@ public final class Entries {
         private @Nullable Boolean makingMayLock;
 
         private boolean asksClass;
+        private boolean hasQueued;
 
         /** The maker whose unfinished body the thread has been let into. */
         private @Nullable ThreadSegment letInBy;
@@ -114,10 +115,11 @@ public final class Entries {
                 stage = locks ? Stage.MONITOR : Stage.FRAME;
             }
             if (stage == Stage.MONITOR) {
-                if (resident.loan().hasLeft()) {
+                if (resident.loan().hasLeft() || (hasQueued && stepsBack())) {
                     throw new Gone();
                 }
                 if (!monitors.hold(segment, resident)) {
+                    hasQueued |= segment.awaitedMonitor() != null;
                     return false;
                 }
                 stage = unlocked.mayHaveCalls(segment, resident) ? Stage.SAVE : Stage.FRAME;
@@ -134,6 +136,14 @@ public final class Entries {
                 stage = Stage.INSIDE;
             }
             return true;
+        }
+
+        /** A queue that never ends would keep a borrowed object here. So while that is closed, each gives up its turn and starts again. */
+        private boolean stepsBack() {
+            return resident.loan().isBorrowed()
+                    && resident.holder() == segment
+                    && MovedFrames.canStartAgain(segment, resident)
+                    && resident.loan().isClosedAtGrant();
         }
 
         /** If there is none to use, the thread becomes its maker, or else waits for that. */

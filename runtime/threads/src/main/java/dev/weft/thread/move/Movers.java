@@ -113,6 +113,12 @@ public final class Movers {
             }
         }
 
+        long nextPauseNanos() {
+            long nanos = pauseNanos;
+            pauseNanos = Math.min(2 * nanos, LONGEST_PAUSE_NANOS);
+            return nanos;
+        }
+
         boolean isOver() {
             return resident.isDiscarded()
                     || resident.loan().hasLeft()
@@ -204,8 +210,25 @@ public final class Movers {
     }
 
     private void lookLater(Move move) {
-        lookAfter(move, move.pauseNanos);
-        move.pauseNanos = Math.min(2 * move.pauseNanos, LONGEST_PAUSE_NANOS);
+        lookAfter(move, move.nextPauseNanos());
+    }
+
+    /** A hold that cannot move may outlast any closing. If others queue behind it, the moment to close the object is as it ends. */
+    private void lookLaterOrAtGrant(Move move) {
+        Loop.Timer later = loop.schedule(move.nextPauseNanos(), () -> {
+            ResidentLoan.setAtNextGrant(move.resident, null);
+            look(move);
+        });
+        ResidentLoan.setAtNextGrant(move.resident, () -> {
+            later.cancel();
+            close(move);
+        });
+    }
+
+    private void close(Move move) {
+        move.closedSinceNanos = loop.nanoTime();
+        ResidentLoan.setStage(move.resident, Stage.CLOSED);
+        lookAfter(move, Limits.MILLI);
     }
 
     private void look(Move move) {
@@ -246,9 +269,9 @@ public final class Movers {
         if (obstacle != null && move.resident.loan().isClosed()) {
             lookWhileClosed(move);
         } else if (obstacle != null && last != null && (obstacle.thread() == null || !obstacle.equals(last))) {
-            move.closedSinceNanos = loop.nanoTime();
-            ResidentLoan.setStage(move.resident, Stage.CLOSED);
-            lookAfter(move, Limits.MILLI);
+            close(move);
+        } else if (obstacle != null && obstacle.thread() != null && obstacle.thread() == move.resident.holder()) {
+            lookLaterOrAtGrant(move);
         } else if (obstacle != null) {
             lookLater(move);
         }

@@ -34,6 +34,7 @@ public final class ResidentLoan {
     private Map<Frame, Stub> stubs = Map.of();
     private @Nullable LoanedWrite unstamped;
     private boolean isAwaited;
+    private @Nullable Runnable atNextGrant;
 
     private ResidentLoan() {}
 
@@ -76,6 +77,21 @@ public final class ResidentLoan {
     /** Also while it is being packed. */
     public boolean isClosed() {
         return stage == Stage.CLOSED || stage == Stage.PACKING;
+    }
+
+    /** The object must be borrowed. The action may close it. */
+    public static void setAtNextGrant(ResidentObject resident, @Nullable Runnable action) {
+        Objects.requireNonNull(resident.loan).atNextGrant = action;
+    }
+
+    /** The monitor has just passed to one that has queued. */
+    public boolean isClosedAtGrant() {
+        Runnable action = atNextGrant;
+        if (action != null) {
+            atNextGrant = null;
+            action.run();
+        }
+        return isClosed();
     }
 
     public boolean isPacking() {

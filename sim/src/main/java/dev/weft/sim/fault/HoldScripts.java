@@ -94,8 +94,10 @@ public final class HoldScripts {
         workload.observe(new Observer() {
             @Override
             public void began(Step step, Place place) {
-                ThreadSegment segment = Objects.requireNonNull(ThreadSegments.of(Thread.currentThread()));
-                segments.computeIfAbsent(segment.id, _ -> new ArrayList<>()).add(segment);
+                ThreadSegment segment = ThreadSegments.of(Thread.currentThread());
+                if (segment != null) { // an attempt has none
+                    segments.computeIfAbsent(segment.id, _ -> new ArrayList<>()).add(segment);
+                }
             }
         });
         cluster.members.stream().map(MemberHost::stack).filter(Objects::nonNull).forEach(this::watch);

@@ -22,6 +22,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [An overloaded node that keeps working](overload.md)
 - [A frame as bytes](frame-bytes.md)
 - [Frames that leave with their calls](travel.md)
+- [Moving holds, and splicing a node out of its threads](edits.md)
 - [A shorter path for every call](core.md)
 
 ## Values and weaving

@@ -82,7 +82,7 @@ public final class CheckCommand implements Callable<Integer> {
             showDefaultValue = CommandLine.Help.Visibility.NEVER,
             completionCandidates = Kinds.class,
             description =
-                    "Any of ${COMPLETION-CANDIDATES}. Those from isolate on need --root. Default: all that can run, but lag-then-old-disk.")
+                    "Any of ${COMPLETION-CANDIDATES}. Those from isolate on need --root. Default: all that can run, but drain, roll and lag-then-old-disk.")
     List<String> faults = new ArrayList<>();
 
     @Option(

@@ -60,7 +60,8 @@ public final class Judge {
         for (Event.Evicted eviction : evictions) {
             verdict.check(
                     Rule.HEALTH,
-                    timeline.hit(List.of(eviction.node()), eviction.at(), eviction.at()),
+                    timeline.hit(List.of(eviction.node()), eviction.at(), eviction.at())
+                            || faults.stream().anyMatch(fault -> fault.rolls(eviction.node(), eviction.at())),
                     () -> "no fault touched %s, which was out at %d: %s"
                             .formatted(eviction.node(), eviction.at() / 1_000, eviction.reason()));
         }

@@ -1,13 +1,12 @@
 package dev.weft.check.judge;
 
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import dev.weft.check.record.Event;
 import dev.weft.check.record.Fault;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** The rules that can be judged on one operation at a time: re-entry, interrupts, failure errors, waits, progress. */
 final class ThreadRules {
@@ -211,7 +210,8 @@ final class ThreadRules {
         long[] objects = op.objects();
         for (int i = 0; i < Math.min(objects.length, parked.nodes().size()); i++) {
             String node = parked.nodes().get(i);
-            Watched.Term term = touches.whereabouts().termAround(op, objects[i], node).orElse(null);
+            Watched.Term term =
+                    touches.whereabouts().termAround(op, objects[i], node).orElse(null);
             // If the next look found a new owner, that may have come just before the fault. The error then tells.
             if (term != null
                     && fault.hits(node)

@@ -1,12 +1,12 @@
 package dev.weft.check.judge;
 
-import java.util.Optional;
 import dev.weft.check.record.Event;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -53,6 +53,11 @@ public record Fault(long start, long end, Effect effect, List<String> targets, S
         return remark.startsWith("zone");
     }
 
+    /** Whether it has restarted that node after a drain, which its remark says. */
+    public boolean rolls(String node, long time) {
+        return remark.equals("roll") && hits(node) && start <= time && time <= end;
+    }
+
     public String toLine() {
         return "%d %d %s %s # %s"
                 .formatted(start / 1_000, Math.ceilDiv(end, 1_000), effect.word(), String.join(" ", targets), remark);

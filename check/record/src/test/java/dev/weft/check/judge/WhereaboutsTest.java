@@ -1,7 +1,5 @@
 package dev.weft.check.judge;
 
-import java.util.stream.LongStream;
-import dev.weft.model.Ref;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.check.record.Event;
@@ -10,9 +8,11 @@ import dev.weft.check.record.Event.Outcome;
 import dev.weft.check.record.Ids;
 import dev.weft.check.record.KilledProcess;
 import dev.weft.check.record.RecordFile;
+import dev.weft.model.Ref;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -318,11 +318,6 @@ class WhereaboutsTest extends PlantedRecord {
     }
 
     private void waiterFailed(long from, long parked, long to) {
-        op(
-                Kind.WAIT,
-                from,
-                to,
-                Outcome.FAILED,
-                op -> List.of(calls(op, OBJECT), parkedAt(op, parked)));
+        op(Kind.WAIT, from, to, Outcome.FAILED, op -> List.of(calls(op, OBJECT), parkedAt(op, parked)));
     }
 }

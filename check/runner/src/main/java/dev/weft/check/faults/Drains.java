@@ -1,7 +1,7 @@
 package dev.weft.check.faults;
 
-import dev.weft.local.LocalCluster;
 import dev.weft.local.Lifetime;
+import dev.weft.local.LocalCluster;
 import dev.weft.membership.client.Admin;
 import java.io.IOException;
 import java.io.InputStream;

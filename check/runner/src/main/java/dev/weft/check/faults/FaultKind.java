@@ -100,7 +100,7 @@ public enum FaultKind {
     }
 
     public boolean isUsual() {
-        return this != LAG_THEN_OLD_DISK;
+        return this != LAG_THEN_OLD_DISK && this != DRAIN && this != ROLL;
     }
 
     /** The effect by which it puts P9 or P10 to the test, if it does. */

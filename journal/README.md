@@ -11,6 +11,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Vouching for calls](vouching.md)
 - [Parked threads that cost nothing](rest.md)
 - [What a failed call leaves](failed-calls.md)
+- [The 30 lost writes and wrong answers of 0.6.0](open-losses.md)
 - [Only a hold is undone](only-a-hold-is-undone.md)
 - [Whose permit it is](permits.md)
 - [Writes made without the monitor](unlocked-writes.md)

@@ -19,3 +19,12 @@ A model's test (`latch/09`) showed that it also stays stale where no exchange ca
 **Cost.** A round trip and a comparison after each call of the lender. If no lent value is its part, only the first is made.
 
 **A bug of this fix,** found by reading it. During a roll, a fetched object could get a default for an added field, and a change inside that default went nowhere. The borrower now notes those, as it does the request's (`LoansBetweenVersionsTest.alsoInsideThatOfAFetchedObject`).
+
+## Closed for the thread's own changes
+
+The lender now tells the borrower when the thread comes back into it, by whatever way, and only then does the borrower fetch. So a callback that only calls third objects pays nothing, and a direct call costs one more trip: 2,000 took 170 to 267 ms, against 161 to 255 in 0.6.0.
+A lock or a concurrent collection no longer stops a fetch, since no other thread uses the copy. Four programs of `Exchanges` that were marked or refused now agree with Java.
+
+**Not chosen.** A bit in the thread's baggage would save that trip, and put callbacks on the path of every call.
+
+**Still open** for another thread's change (`readsAnotherThreadsChange`). A callback may poll a volatile field of its argument, and no hook sees a read. To fail it afterwards would fail every reader beside a writer.

@@ -40,3 +40,20 @@ These are milliseconds for a loop of callbacks, with three nodes on four cores o
 | calls a third object and adds to a captured list, 20,000 times | 726–869 | 1,654–2,008 |
 
 With an allowance of 200 parts for each signal in place of 50, the last took 4,161–4,710.
+
+## Narrowed again
+
+- Collected parts and ordinary arguments now join the loan, so they no longer put the store off. Which copies are collected is decided at the end, since a drain gives its parts up only then.
+- I/O, an interrupt, a store into a static and the end of a `synchronized` method are signals too (`aChangeIsStoredBeforeTheEndOfASynchronizedCallback`, `andBeforeItsOutput`).
+- A lender that has touched no changeable field and nothing outside cannot share its values, so it gets no exchange. That pays for the new signals in the commonest case, `dock.each(notes::add)`.
+
+**Not chosen,** on paper:
+
+| rule | why not |
+| --- | --- |
+| No bound on comparisons | The table above gives about a microsecond for each part. A loop that fills a list of 20,000 and calls out would take minutes |
+| Refuse the changes if a signal went ahead of them | It refuses `list.parallelStream().forEach(b -> b.price = rates.quote(b))` in a callback, and any callback of an edited class during a roll |
+| The same, only if another thread may have seen the original | A part's readers are known, but not those of a local value, once its call has printed a line |
+| Let a concurrent collection join | Its next change would be refused, or would fill the original whole beside its other users |
+
+The signal of a task cannot be covered as the others are. The lender serves an exchange on the callback's own thread, which may be waiting for that task.

@@ -14,3 +14,19 @@ The bug's own test hung, since the thread that reports the task's end was refuse
 It takes the same steps as the one that overwrites, and only the meaning of its write differs. To hold the error back until the task ends would break the limit of 5 s.
 
 **Tests.** `LeftTasksTest.norOneToAnotherObject` is expected to fail. `aTaskThatItsFailedCallAwaitedStillFinishesItsWork` passes, and fails with the patch.
+
+## Closed for futures
+
+The two tasks above take the same steps, but programs write them differently. One whose future the call keeps is a part of that call, and one that must outlast it is a thread, is scheduled, or has its future dropped.
+So the first kind is now bound to its call as a stream's worker is, and dies with it (`KeptFutures`, `StreamStep`). That needed no new protocol.
+The tests are `norDoesOneWhoseFutureTheCallKeeps`, `aTaskThatIsDroppedOrScheduledOutlivesItsCall` and `aTaskIsNotHeldUpWhileItsCallRests`.
+
+| not chosen | why |
+| --- | --- |
+| Refuse the task only a field that has changed since the failure | Every object would have to know when each field last changed, by a clock that compares with another machine's |
+| Bind a task only while the call is in `get` | The task's call may be on its way by then, and the call may fail before it waits |
+| Bind every task | A worker that one call starts for good, or a clean-up that is scheduled for a failed caller, would die |
+
+**Cost.** 2,000 rounds of `pool.submit(() -> other.get()).get()` took 243 to 690 ms, where 0.6.0 took 200 to 464. Those are the last three of six loops, in three runs each, on eight cores of a busy machine.
+
+A thread that is started and joined stays open, by the argument above. Its test is now `norDoesAStartedThreadThatItJoins`.

@@ -10,3 +10,6 @@ Find `design/11`, by a model's test. Its name is `handler-outside-the-block`.
 That [lost acknowledged writes](handler-keeps-what-the-hold-took.md), which is worse than a flag that a crash would also leave set.
 
 **Test.** `ObjectFailoverTest.aFinallyAroundAFailedHoldStillCountsDown`, which is marked.
+
+**Why keeping only a constant store does not close it.** `dirty = true; try { synchronized (this) { flush(); } } finally { dirty = false; }` has the steps of the busy flag.
+There the flush is undone, so to keep the store forgets earlier acknowledged work. And if the object's node is the one that is lost, the flag is saved and no handler runs, whatever the rule.

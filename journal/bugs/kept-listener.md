@@ -21,3 +21,12 @@ To guard the elements of `new ArrayList<>(items)` would refuse the copy that the
 
 The tests are `CallbackCopiesTest.norIsAKeptListenersChangeToWhatItsOwnFieldHolds`, `howeverThatFieldWasFilled` and `aKeptJobMayChangeWhatItsMakerHasHandedOver`. `alsoIfTheValueIsInsideAListThatMayChange` is marked.
 The answer is for the class, so one such use guards that field in all its objects. The first sending of each class reads its nest's code, which was not timed.
+
+## Inside any value
+
+The list of wrappers is gone. `ReusedValues` follows a value through constructors, static calls, variables and whatever filled it. What went in is guarded, and the new list around it is not,
+so the copy that the manual recommends still works. The tests are the marked one above, `orInsideAnyOtherValue` and `aListenerMayChangeItsOwnCopyOfAListButNotTheElements`.
+
+**Still open** for the result of a method (`norIsAChangeLostToWhatItsMakerHasGotFromACall`). To follow its receiver would refuse `for (Steps s : all) listen(new Job(s))` and `new Signer(booking.copy())`.
+
+**Why no rule is exact.** A handed-over job and a shared booking differ only in whether the sender reads the original later. That is known neither when it is sent nor when the copy changes, and no hook sees reads.

@@ -16,3 +16,7 @@ The sums follow the fields in the object's head. 0.5.0 passes over those bytes, 
 **Not built.** Calling the table's own lookups at a load cannot tell a lost key from a value, and may have effects. A hash of `hashCode`'s bytecode refuses the find's control, whose edit keeps every hash.
 
 **Left.** A tree of nodes has no array, and summing beneath each node would take quadratic time. A save does not ask keys that hold collections, shared objects or transient fields, since that could change or load them.
+
+**Why a load cannot close it.** It has the saved tree and the new code. Whether that code orders the keys as the old did can be asked only of the old code, which is gone, or of sums that it left.
+But a save cannot ask every key, as said above, and nothing shows which fields of an arbitrary class are keys. Only `check-app --beside` has both versions.
+To refuse every changed jar that has not passed it would also stop a cluster that is down and needs a fix.

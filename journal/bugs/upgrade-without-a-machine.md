@@ -12,3 +12,6 @@ A model's test found it (`upkeep/05`).
 With either, one old disk beside the missing machine would have acknowledged writes of other shards undone. Today those are kept.
 
 **Test.** `FixturesTest.alsoIfTheUpgradeGoesOnWithoutOneNode`, which is expected to fail.
+
+**Why no rule is exact.** Two disks lack a record that another shard's write followed. In one run it never left the missing machine, so that write was never acknowledged, and must go.
+In another it was saved there and on one of the two, which has come back old. That write was acknowledged, and must stay. The disks that are left are the same in both. We keep the write, since a loss is worse.

@@ -130,6 +130,7 @@ class CallbackCopiesTest {
     @Shared
     static class Carrier {
         private final List<Booking> own = new ArrayList<>();
+        private final Map<String, Booking> index = new HashMap<>();
         private int calls;
         private final transient CompletableFuture<Void> gate = new CompletableFuture<>();
         private transient CompletableFuture<Void> begins;
@@ -260,6 +261,15 @@ class CallbackCopiesTest {
                 return e.getCause().getClass().getSimpleName();
             }
             return carriers.toString();
+        }
+
+        synchronized String indexAndSign(Dock dock) {
+            dock.withBooking(booking -> {
+                leftOver = null;
+                index.computeIfAbsent("first", _ -> booking);
+            });
+            index.get("first").carrier = name();
+            return index.get("first").carrier;
         }
 
         String readByALateTask(Dock dock) {
@@ -586,6 +596,11 @@ class CallbackCopiesTest {
     @Test
     void unlessTheLenderThenGivesTheOriginalUp() {
         assertThatNoException().isThrownBy(() -> carrier().signByAnEarlyTask(dock(), "and drained"));
+    }
+
+    @Test
+    void aCopyThatTheJdkHasPutIntoTheStateMayBeChanged() {
+        assertThat(carrier().indexAndSign(dock())).isEqualTo("Kestrel");
     }
 
     @Test

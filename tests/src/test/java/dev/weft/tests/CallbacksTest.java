@@ -16,6 +16,8 @@ import dev.weft.tests.harness.Box;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.KnownBug;
 import dev.weft.tests.harness.OnCluster;
+import java.io.File;
+import java.io.Serializable;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,6 +30,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -57,6 +60,19 @@ class CallbacksTest {
                     yield list.set(place, list.get(place) + more) + more;
                 }
             };
+        }
+    }
+
+    /** The reply that has one cannot be read until the test lets it. */
+    @SuppressWarnings("serial")
+    static final class Receipt implements Serializable {
+        static volatile boolean mayBeRead;
+
+        private Object readResolve() {
+            while (!mayBeRead) {
+                LockSupport.parkNanos(10_000_000);
+            }
+            return this;
         }
     }
 
@@ -124,6 +140,35 @@ class CallbacksTest {
             between.run();
             count[0] = seen + 10;
             return count[0];
+        }
+
+        Function<int[], Receipt> teller() {
+            return this::addAndTell;
+        }
+
+        private synchronized Receipt addAndTell(int[] counts) {
+            counts[0]++;
+            hasCounted = true;
+            notifyAll();
+            return new Receipt();
+        }
+
+        synchronized void awaitCounted() throws InterruptedException {
+            while (!hasCounted) {
+                wait();
+            }
+        }
+
+        /** It tells by a file, and waits until that is gone. */
+        Consumer<int[]> tellerByAFile(String file) {
+            return counts -> {
+                counts[0] += items.size() + 1;
+                File sign = new File(file);
+                assertThat(sign.mkdir()).isTrue();
+                while (sign.exists()) {
+                    LockSupport.parkNanos(10_000_000);
+                }
+            };
         }
 
         Consumer<Object> adder() {
@@ -365,6 +410,36 @@ class CallbacksTest {
         } else {
             assertThatThrownBy(callback::join).cause().isInstanceOfAny(RefusedError.class, IllegalStateException.class);
         }
+    }
+
+    @Test
+    void aChangeIsStoredBeforeTheEndOfASynchronizedCallback() throws Exception {
+        Dock dock = Scene.create().borrower;
+        int[] count = {0};
+        LogicalThread<?> callback = Weft.start(() -> dock.teller().apply(count));
+        dock.awaitCounted();
+        int seen = count[0];
+        Receipt.mayBeRead = true;
+        callback.join();
+        assertThat(seen).isOne();
+    }
+
+    @Test
+    void andBeforeItsOutput() throws Exception {
+        Dock dock = Scene.create().borrower;
+        int[] count = {0};
+        File sign = new File(System.getProperty("java.io.tmpdir"), "told-" + UUID.randomUUID());
+        LogicalThread<?> callback = Weft.start(() -> {
+            dock.tellerByAFile(sign.getAbsolutePath()).accept(count);
+            return null;
+        });
+        while (!sign.exists()) {
+            Thread.sleep(10);
+        }
+        int seen = count[0];
+        assertThat(sign.delete()).isTrue();
+        callback.join();
+        assertThat(seen).isOne();
     }
 
     @Test

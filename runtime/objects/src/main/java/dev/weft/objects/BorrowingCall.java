@@ -85,7 +85,7 @@ public final class BorrowingCall implements AutoCloseable {
     /** The running call's method has ended. Returns what {@link BorrowedValues#findChanges} does. */
     static boolean end(Operation operation) {
         BorrowingCall call = Objects.requireNonNull(INNERMOST.get());
-        if (operation.isSynchronized && call.frame.touched() != 0) {
+        if (operation.isSynchronized) {
             call.storeChanges(); // the release may tell another thread before the reply has arrived
         }
         if (call.lender != null && (call.frame.isExposed() || call.frame.tasks().gaveTasks())) {

@@ -94,7 +94,8 @@ final class KeptArguments {
     }
 
     /** The request has, for each loan, its name and the numbers of the originals that the lender still has. */
-    static byte[] serve(In request) {
+    static byte[] serve(Frame visit, In request) {
+        Parts.claimNew(Identity.require(visit.body())); // the JDK may have put a copy into the state unseen
         String lost = null;
         while (request.remaining() > 0) {
             Copies kept = KEPT.remove(request.i64());

@@ -6,6 +6,7 @@ import dev.weft.thread.state.Frame;
 import dev.weft.values.bytecode.Fingerprints;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +55,7 @@ record LoanAddress(Ref place, boolean isObject, int depth) {
     static byte[] serve(@Nullable Frame visit, In request) {
         int kind = request.u8();
         return switch (kind) {
-            case SETTLE -> KeptArguments.serve(request);
+            case SETTLE -> KeptArguments.serve(Objects.requireNonNull(visit), request);
             case REENTERED -> BorrowingCall.noteReentry(read(request));
             default -> LendingCall.serve(visit, kind, read(request).depth, request);
         };

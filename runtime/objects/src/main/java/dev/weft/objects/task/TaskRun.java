@@ -125,7 +125,9 @@ final class TaskRun {
         Frame around = CurrentThreads.frame();
         // A function may have been kept from an earlier call, so the JDK's piece or the thread's own frame knows
         // better.
-        if (next.awaiter != null && !(around != null && around.segment == next.awaiter.segment)) {
+        // A call that runs the task, as by completing a future, is not to fail with its awaiter.
+        if (next.awaiter != null
+                && (around == null || (around.tasks().isVisiting() && around.segment != next.awaiter.segment))) {
             run.step = StreamStep.beginAwaited(next.awaiter);
         } else if (next.stream == null || (around == null && StreamStep.waiting() == null)) {
             run.step = StreamStep.begin(next.stream);

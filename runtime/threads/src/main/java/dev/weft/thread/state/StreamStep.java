@@ -86,7 +86,11 @@ public final class StreamStep {
     /** Comes before the calling thread asks for an operation. A worker of a dead call fails here. */
     public static void operating(ThreadSegment worker) {
         StreamStep step = current();
-        if (step != null && step.leader != null && step.bound != worker && worker.lifetime != null) {
+        // A started thread may run a stage by chance, and would not outlive its death as a pool's thread does.
+        if (step != null
+                && step.leader != null
+                && step.bound != worker
+                && (step.isOfStream ? worker.lifetime != null : worker.isOrdinary())) {
             Frame call = FrameTasks.callOf(step.leader);
             if (call.segment != worker && call.segment.loop() == worker.loop()) {
                 worker.await(() -> step.bind(worker, call));

@@ -25,6 +25,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Frames that leave with their calls](travel.md)
 - [Moving holds, and splicing a node out of its threads](edits.md)
 - [A shorter path for every call](core.md)
+- [Attempts: a visit that makes nothing but a body](brief-visits.md)
 
 ## Values and weaving
 

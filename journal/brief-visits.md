@@ -1,0 +1,86 @@
+# Attempts: a visit that makes nothing but a body
+
+A visit of 51,700 instructions spent most of them on making and unmaking its objects. This is the object's side of [the plan for slots](core.md#a-plan-for-slots), which also has the thread's side.
+The result is in [the manual](../docs/internals/brief-visits.md).
+
+## The options
+
+| way | for | against |
+| --- | --- | --- |
+| Run a bounded method under the loop lock, as planned | one hold of the lock, and no second look at the object | The proof must bound every loop, also in the JDK's collections. No class may load there, and cold code makes interrupts late. A call that turns out to need a thread must be converted in the middle |
+| **Run it without the lock on a private body, and check when it ends; chosen** | Any method of a plain class may try. Whatever is not understood throws the attempt away, so there is no conversion, and a new hook is safe by default | Two holds of the lock. A lost attempt costs about 21,600, so each method must learn whether to try |
+
+## The counts
+
+Instructions by `bin/steps`, from one run each, as means of 8 to 25 visits. The first column is of cb01eca6, and the second of 6a011d35.
+
+| a facility's visit | before | now | goal |
+| --- | --- | --- | --- |
+| its call arrives | 6,000 | 5,200 | |
+| finding the object, and copying its state | | 2,900 | |
+| the load, the arguments, the method, the next request and the tail | | 9,300 | |
+| the release: encoding, checks and write | 12,500 | 7,600 | 3,000 |
+| of that, the write with its edits and sets | 7,300 | 4,800 | 2,000 |
+| leaving with the last call | | 8,400 | |
+| **arrival and visit** | **57,700** | **33,400** | **15,000** |
+| the visit alone, with [a list and a map](attempts/stops-with-collections.patch) in each stop | 70,000 | 34,900 | 35,000 |
+| distinct code in the visit, KB | | 110 | |
+
+Only the goal for collections was met, and barely: the median was 36,800, and the 70,000 is from [an earlier count](core.md#lists-and-maps). No method is left that takes over 650 by itself, and a real call costs about 90, so trimming has little more to give.
+Of the calls to facilities that came from another node, nearly all are now kept.
+
+## The steps
+
+| step | gain |
+| --- | --- |
+| Attempts | the visit went to 29,500 |
+| Cells are read and edited where they lie, and the loops over words and records have no calls | about 2,000 |
+| Flat code for lists, sets and maps of scalars | with attempts, the visit with collections went to 40,500. A quote's codecs went from 3,660 to 2,260 |
+| A load leaves out the collections that the method has never used, and the release copies their bytes | reading went from 7,000 to 2,500, and writing from 3,900 to 2,200. The benchmark's own classes gain nothing |
+| Attempts beside frames that wait, with `notify` | before it, 0.75 visits a plan found their facility in use, and every answer found its quote so. An answer now takes 20,200 |
+
+## Not built
+
+| | why |
+| --- | --- |
+| A generated entry for each operation | The arrays of boxes, the handle and the reference were put at 6,000. In an attempt it would save an estimated 1,500, and be a second description of a request |
+| Turning an attempt into an ordinary frame at its first real call | It would still make the segment, the resident object and the monitor. The estimate was 8,000 to 10,000 for each such frame. See the plan below |
+| A smaller log | Narrower fields in a record would save an estimated 10 to 17% of the bytes, not the 40 to 50% that format 4 has added. The log's limit is the same, so only the rate of writes has risen |
+| Cheaper backups and acknowledgements | A backup applies a record in about 2,400 instructions. Sharing streams among shards had gained 2% in a stand-in |
+
+## Wrong guesses
+
+- **Every effect was to ask for the thread's segment first.** `Thread.sleep` and the changeable fields of enum constants did not, so a lost attempt could have taken them twice. They now end it. `BriefVisitsTest` counts each kind of step.
+- **An attempt that had used its time slice was to be a long one.** It was mostly one that the system had descheduled, and one such attempt stopped its method's next 16,000. It now gets a second slice.
+- **The simulation was thought to make attempts.** Its application did not pass the question on, so it made none, and passed. Three mutants that it missed showed that.
+  It still misses two: a holder that has not written yet, and a hold that changes nothing. `KeptAttemptsTest` has those.
+- **Fewer instructions were to be as much less time,** again. A node's batch holds the messages of about two plans and [begins with cold caches](cold-batches.md), so about half of its time is paid once for each line of code that it touches.
+  While any usual call takes the ordinary path, attempts *add* lines to the batch.
+
+## A plan for parked attempts
+
+These usual calls still take the ordinary path. Each needs a segment, a virtual thread, a resident object and a monitor.
+
+| call | instructions | needs |
+| --- | --- | --- |
+| a frame that calls on while it holds its monitor, and its resumption | 26,500 and 25,900 | step 1 |
+| a call back into that hold | 21,000 | step 2 |
+| a frame that waits, and its resumption | 35,000 and 45,000 | step 3 |
+| a call from a frame to an object on the same node | about 30,000 more | step 4 |
+
+The gain comes only when all four are gone from the usual batch, so judge the steps by distinct code for each batch. A waiting frame is already a heap object without a stack (`Frame`, `SavedLocals`).
+So a *parked attempt* can be the `BriefVisit` itself, with its frame, its count of holds, and the state that it began with.
+
+1. **Park at a call.** `Dispatch.leave` lets the frame unwind at any site that can, and `Attempt` gets a third ending. Its live values must pass `WaitingFrames.isApart`.
+   If it holds the monitor, `keep` checks as it does now, but writes nothing: it keeps the encoded state as a *draft*, and enters the attempt in a table by reference. The chain gets its entry for the monitor.
+   The return runs as a new attempt on that body. If that is lost, the body is dirty. So inflation always loads the draft, and rewinds a copy of the saved locals.
+2. **Re-entry** is an attempt whose state is the draft, and whose release replaces the draft. It is allowed if the head's chain names that hold.
+3. **Park at a `wait`.** The release is written, and the entry is a waiter. `WaitingFrames` already gives such frames a new body, and `keep` already notifies them. A notified entry is rewound as an attempt, which takes the monitor by being kept.
+4. **A local call** is a parked attempt and a head that arrives without a message.
+
+**Inflation is the one conversion.** It makes the segment, the resident object with its saved state, the unwound frame and the hold. `ThreadSegments.get` and `ResidentObjects.get`, `all` and `hasAnyOf` must do it first, so that no protocol has to know of the table.
+The body needs the application's code, so it is left to the next maker, which must load the draft and mark every field. That is the hard part on this side: undoing and partial saves assume that a held body is in the heap.
+The simpler first version keeps the parked body untouched, and runs each resumption on a second one that is loaded from the draft, at 1,300 instructions.
+
+Two things would defeat it. A new view inflates every head today, and 28,000 entries at once would make the interrupts late just after a kill: inflate by the evicted member instead.
+And a parked attempt lasts for seconds, so heartbeats, vouchers and pointers must serve it without listing it.

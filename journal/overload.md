@@ -33,9 +33,23 @@ In the second row the plans shared 7,500 shipments, so most of the backlog stood
 - **That a lobby alone would do.** Calls whose vouchers had lapsed were let in, and parked at once. The cores then seemed free, so the whole lobby turned into parked threads that lapsed again. A call is now let in only with a voucher.
 - **That the order should be fair.** A call that waits long must be reported, covered and woken, and its memory goes cold. In the order of arrival every call pays that. Now only the excess does, since recent calls have seven turns in eight. The price is a longer tail.
 
+## What is left
+
+Calls that need no thread came later. They are so cheap that an excess call, which needs a segment, a report and a blanket, now costs over half as much as one that runs.
+
+| on a tenth of a core, which can do about 4,000 a second | done a second |
+| --- | --- |
+| offered 5,500 to 6,000 | 10 to 1,600. In one run of five its loop had such gaps that its shards seem to have gone elsewhere, after 12 s |
+| then 2,500, with 50,000 waiting | 400 to 3,300 in three runs, and **none caught up** within 45 s |
+
+The second row's profile has no work that grows with the backlog: timers take under 3%. But half the calls' time goes to those with a segment, and a cycle of the collector lasts 25 s, since a crowded node ranks it low.
+A line of under 128 calls now never goes to the backlog, so that a slow turn alone does not send them there. The runs were too noisy to show what that gains.
+
+[A limit on each turn's intake](attempts/intake-limit.patch) left the excess in the links. It did 170 to 1,700 a second under 6,000, which is no better.
+
 ## Not built
 
-- **Holding calls at their senders.** Each call of the excess still costs its node an arrival and a report. Offered nearly twice what it can do, a node does a tenth to a half of that until the load falls. Origins hold back started threads once their windows are full, but not ordinary ones.
+- **Holding calls at their senders.** Each call of the excess still costs its node an arrival and a report. Only this would end that. Origins hold back started threads once their windows are full, but not ordinary ones.
 - **Counting a hot object's backlog as idle,** so that the origin's other threads start freely. A burst at one object would then be refused in mid-chain, where today its starter only waits.
 - **Moving shards off a machine that is merely slow.** Only one whose loop has gaps of half a second gives them up.
 

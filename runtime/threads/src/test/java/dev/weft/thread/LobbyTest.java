@@ -28,8 +28,8 @@ import org.junit.jupiter.api.Timeout;
 class LobbyTest {
     private static final int CROWD = 2_000;
 
-    /** More than the scheduler's queue takes at a time. */
-    private static final int BEGUN = 200;
+    /** More than the scheduler's queue and the lines of recent calls take. */
+    private static final int BEGUN = 400;
 
     private final LoneNode node = new LoneNode();
     private final List<Long> ran = new CopyOnWriteArrayList<>();
@@ -95,18 +95,19 @@ class LobbyTest {
     @Test
     void anInterruptTakesACallOutButItStillNeedsItsVoucher() {
         hearCrowdLongAgo();
-        ThreadId last = new ThreadId(PEER, CROWD);
+        long number = CROWD / 2;
+        ThreadId middle = new ThreadId(PEER, number);
         node.underLock(wiring -> {
-            ThreadSegment segment = Objects.requireNonNull(wiring.segments.get(last));
+            ThreadSegment segment = Objects.requireNonNull(wiring.segments.get(middle));
             assertThat(segment.isInLobby()).isTrue();
             segment.interruptJavaThread();
             assertThat(segment.thread()).isNotNull();
         });
         node.awaitTicks(2);
         assertThat(ran).isEmpty();
-        node.hear(new Vouched(System.nanoTime(), new long[] {CROWD, 60_000, 0}));
-        awaitNone(segment -> segment.id.equals(last));
-        assertThat(ran).containsExactly((long) CROWD);
+        node.hear(new Vouched(System.nanoTime(), new long[] {number, 60_000, 0}));
+        awaitNone(segment -> segment.id.equals(middle));
+        assertThat(ran).containsExactly(number);
     }
 
     @Test

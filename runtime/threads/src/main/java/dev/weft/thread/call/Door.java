@@ -32,6 +32,8 @@ final class Door implements Loop.Gate {
     static final long RECENT_NANOS = 100 * Limits.MILLI;
     static final int TURNS_PER_BACKLOGS = 8;
 
+    private static final int SHORT_LINE_GROUPS = 4;
+
     /** Objects are told apart by this many hashes. */
     private static final int SLOTS = 4096;
 
@@ -151,8 +153,9 @@ final class Door implements Loop.Gate {
         }
     }
 
+    /** A short line stays, however slow the node. Or the backlog's calls would make the recent ones wait, and so feed it. */
     private void moveOld(ArrayDeque<Place> line) {
-        while (!line.isEmpty() && isOld(line.getFirst().caller)) {
+        while (line.size() > SHORT_LINE_GROUPS * group && isOld(line.getFirst().caller)) {
             Place old = line.remove();
             if (old.caller.waits()) {
                 old.caller.growsOld();

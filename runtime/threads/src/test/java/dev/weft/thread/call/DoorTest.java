@@ -38,10 +38,23 @@ class DoorTest implements Loop {
         now += 2 * Door.RECENT_NANOS;
         arrive("new", 7_000);
         run(window + 4_000);
-        assertThat(Collections.frequency(ran, "old")).isEqualTo(window + 4_000 / Door.TURNS_PER_BACKLOGS);
+        // Sixteen of them stay among the few.
+        assertThat(Collections.frequency(ran, "old")).isEqualTo(window + Door.FEW + 4_000 / Door.TURNS_PER_BACKLOGS);
         run(Integer.MAX_VALUE);
         assertThat(ran).hasSize(17_000);
         assertThat(door.isOpen()).isTrue();
+    }
+
+    @Test
+    void aShortLineKeepsItsTurnsHoweverLongItHasWaited() {
+        arrive("old", 10_000);
+        now += 2 * Door.RECENT_NANOS;
+        arrive("new", 1_000);
+        run(3_000);
+        arrive("late", 100);
+        now += 2 * Door.RECENT_NANOS;
+        run(3_000 + window + 150);
+        assertThat(Collections.frequency(ran, "late")).isEqualTo(100);
     }
 
     private void arrive(String key, int count) {

@@ -44,8 +44,10 @@ With an allowance of 200 parts for each signal in place of 50, the last took 4,1
 ## Narrowed again
 
 - Collected parts and ordinary arguments now join the loan, so they no longer put the store off. Which copies are collected is decided at the end, since a drain gives its parts up only then.
-- I/O, an interrupt, a store into a static and the end of a `synchronized` method are signals too (`aChangeIsStoredBeforeTheEndOfASynchronizedCallback`, `andBeforeItsOutput`).
-- A lender that has touched no changeable field and nothing outside cannot share its values, so it gets no exchange. That pays for the new signals in the commonest case, `dock.each(notes::add)`.
+- I/O, an interrupt and a store into a static are signals too (`andBeforeItsOutput`).
+- A lender that has touched no changeable field and nothing outside cannot share its values, so it gets no exchange. A loop that collects 20,000 answers in a local list took 560 to 777 ms once warm, where 0.6.0 took 918 to 1,218.
+
+**A wrong guess.** The known issue named the end of a `synchronized` method as a gap, and we added an exchange there. Its test passed without it, since such a method is woven as a block. The test stays, and the code is gone.
 
 **Not chosen,** on paper:
 

@@ -32,7 +32,7 @@ Only a callback that has reached outside its object or given out a task can have
 
 **Not chosen.** To store the early change would make the program right or refused by the luck of a race.
 
-**Wrong guesses.** A claim seemed to show that a state had taken the copy in. `computeIfAbsent` attaches it unseen, so the borrower first walks its state if that may have happened.
+**Wrong guesses.** A claim seemed to show that a state had taken the copy in. A collector attaches it unseen, so the borrower first walks its state if that may have happened.
 Inner objects seemed to be callbacks, which have a guard of their own. But a part may be of an inner class too.
 
 **Cost.** One more round trip for each call of the lender, and a walk of its state. 200 such calls on 2,000 parts took 84 to 198 ms, where 0.6.0 took 42 to 72. One call with 2,000 callbacks took 71 to 226, against 53 to 89.

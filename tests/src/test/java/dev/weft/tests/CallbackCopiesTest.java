@@ -23,7 +23,9 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A change to a callback's copy must reach the original or be refused, and a refusal must cost no other write. */
@@ -130,7 +132,6 @@ class CallbackCopiesTest {
     @Shared
     static class Carrier {
         private final List<Booking> own = new ArrayList<>();
-        private final Map<String, Booking> index = new HashMap<>();
         private int calls;
         private final transient CompletableFuture<Void> gate = new CompletableFuture<>();
         private transient CompletableFuture<Void> begins;
@@ -263,13 +264,13 @@ class CallbackCopiesTest {
             return carriers.toString();
         }
 
-        synchronized String indexAndSign(Dock dock) {
+        synchronized String keepAndSign(Dock dock) {
             dock.withBooking(booking -> {
                 leftOver = null;
-                index.computeIfAbsent("first", _ -> booking);
+                var _ = Stream.of(booking).collect(Collectors.toCollection(() -> own));
             });
-            index.get("first").carrier = name();
-            return index.get("first").carrier;
+            own.getFirst().carrier = name();
+            return own.getFirst().carrier;
         }
 
         String readByALateTask(Dock dock) {
@@ -600,7 +601,7 @@ class CallbackCopiesTest {
 
     @Test
     void aCopyThatTheJdkHasPutIntoTheStateMayBeChanged() {
-        assertThat(carrier().indexAndSign(dock())).isEqualTo("Kestrel");
+        assertThat(carrier().keepAndSign(dock())).isEqualTo("Kestrel");
     }
 
     @Test

@@ -146,7 +146,7 @@ class CallbacksTest {
             return this::addAndTell;
         }
 
-        private synchronized Receipt addAndTell(int[] counts) {
+        synchronized Receipt addAndTell(int[] counts) {
             counts[0]++;
             hasCounted = true;
             notifyAll();

@@ -1,6 +1,5 @@
 package dev.weft.objects;
 
-import dev.weft.objects.shared.Operation;
 import dev.weft.objects.shared.ScratchCopy;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.jvm.ClassInits;
@@ -83,11 +82,8 @@ public final class BorrowingCall implements AutoCloseable {
     }
 
     /** The running call's method has ended. Returns what {@link BorrowedValues#findChanges} does. */
-    static boolean end(Operation operation) {
+    static boolean end() {
         BorrowingCall call = Objects.requireNonNull(INNERMOST.get());
-        if (operation.isSynchronized) {
-            call.storeChanges(); // the release may tell another thread before the reply has arrived
-        }
         if (call.lender != null && (call.frame.isExposed() || call.frame.tasks().gaveTasks())) {
             KeptArguments.keep(call.borrowed, call.callName);
         }

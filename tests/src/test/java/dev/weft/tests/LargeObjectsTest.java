@@ -8,6 +8,7 @@ import dev.weft.LogicalThread;
 import dev.weft.OnTimer;
 import dev.weft.RefusedError;
 import dev.weft.Shared;
+import dev.weft.ThreadFailedError;
 import dev.weft.Timers;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Faults;
@@ -24,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A large plain object is saved by patches. A twin in the client's heap says what it must hold. */
@@ -236,7 +238,12 @@ class LargeObjectsTest {
         assertStored("busy");
 
         String node = tariff.node();
-        Faults.kill(node);
+        assertThatThrownBy(() -> Weft.atomically(() -> {
+                    LongStream.range(0, 10).forEach(tariff::change);
+                    Faults.kill(node);
+                    return tariff.digest();
+                }))
+                .isInstanceOf(ThreadFailedError.class);
         assertThat(retrying(tariff::digest)).isEqualTo(twin.digest());
         random.longs(20).forEach(seed -> change(tariff, seed));
         Faults.start(node);

@@ -143,6 +143,17 @@ class PatchesTest {
         assertThat(stored.length()).isLessThan(before / 2);
     }
 
+    /** The check of an edited application asks for the objects of the very bytes that it has loaded. */
+    @Test
+    void aStateWithPatchesLoadsAsItWasAndKnowsItsObjects() throws Exception {
+        fill(70);
+        call("change", 5, 0, 2, 1L);
+        assertThat(release()).isBetween(1, 1000);
+        Object copy = space.application().lifecycle().load(Identity.require(body).ref, stored.bytes(), _ -> {});
+        assertThat(Identity.require(copy).maybeTable(stored.bytes())).isNotNull();
+        assertThat(Arrays.mismatch(values.save(copy), values.save(body))).isNegative();
+    }
+
     private static long median(long[] numbers) {
         return Arrays.stream(numbers).sorted().toArray()[numbers.length / 2];
     }

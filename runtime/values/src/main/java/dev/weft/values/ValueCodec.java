@@ -134,10 +134,14 @@ public final class ValueCodec implements Values {
 
     @Override
     public boolean loadIfPlain(Object body, byte[] stored) {
-        byte[] state = folding.of(stored);
+        return fillIfPlain(body, stored, folding.of(stored));
+    }
+
+    /** The table is kept under the bytes that the caller knows. */
+    private boolean fillIfPlain(Object body, byte[] stored, byte[] state) {
         ObjectTable table = direct.readState(state, body);
         if (table != null) {
-            tables.putTable(body, state, table);
+            tables.putTable(body, stored, table);
         }
         return table != null;
     }
@@ -155,11 +159,11 @@ public final class ValueCodec implements Values {
     @Override
     public boolean load(Object body, byte[] stored) {
         byte[] state = folding.of(stored);
-        if (loadIfPlain(body, state)) {
+        if (fillIfPlain(body, stored, state)) {
             return false;
         }
         GraphCodec.Loaded loaded = graphs.readState(new In(state), body);
-        tables.putTable(body, state, loaded.table());
+        tables.putTable(body, stored, loaded.table());
         refused.loaded(body, state);
         return loaded.hasAddedFields();
     }

@@ -28,9 +28,10 @@ public final class Folding {
             return state;
         }
         PatchedGraph.Folded folded = fold(state);
-        ObjectTable table = large == null || tables.maybeTable(body, folded.state()) != null
-                ? null
-                : large.maybeTable(state, folded.oldNumbers());
+        ObjectTable table = tables.maybeTable(body, state); // it has one if it was loaded from that state
+        if (table == null && large != null && tables.maybeTable(body, folded.state()) == null) {
+            table = large.maybeTable(state, folded.oldNumbers());
+        }
         if (table != null) {
             tables.putTable(body, folded.state(), table);
         }

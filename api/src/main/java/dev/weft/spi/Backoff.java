@@ -1,5 +1,6 @@
 package dev.weft.spi;
 
+import java.util.random.RandomGenerator;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -8,8 +9,12 @@ import java.util.concurrent.TimeUnit;
 public record Backoff(Duration first, Duration longest) {
     /** The delay after that many failures in a row, of which there is at least one. */
     public Duration after(int failures) {
+        return after(failures, ThreadLocalRandom.current());
+    }
+
+    public Duration after(int failures, RandomGenerator random) {
         double full = Math.min(Math.scalb((double) TimeUnit.NANOSECONDS.convert(first), failures - 1), (double)
                 TimeUnit.NANOSECONDS.convert(longest));
-        return Duration.ofNanos((long) (full * ThreadLocalRandom.current().nextDouble(0.5, 1)));
+        return Duration.ofNanos((long) (full * random.nextDouble(0.5, 1)));
     }
 }

@@ -5,12 +5,13 @@ import dev.weft.sim.fault.Scripts;
 import dev.weft.sim.world.Timeline;
 import java.util.function.Consumer;
 
-/** What a run does to its cluster. In all but the first five, the seed varies only the load and the timing. */
+/** What a run does to its cluster. In all but the first six, the seed varies only the load and the timing. */
 @SuppressWarnings("ImmutableEnumChecker") // a script is a method reference
 enum Scenario {
     RANDOM(0, Scripts::random),
     LARGE_RECORDS(0, Scripts::largeRecords),
     TRANSFERS(0, Scripts::random),
+    SUBMISSIONS(0, Scripts::random),
     ZONES(0, Scripts::random),
     ZONES_LOST_IN_TURN(0, scripts -> scripts.zones().lostInTurn()),
     MACHINE_LOSS(100, Scripts::machineLoss),

@@ -1,5 +1,6 @@
 package dev.weft.sim;
 
+import dev.weft.sim.bank.Errands;
 import dev.weft.sim.bank.Bank;
 import dev.weft.sim.check.CalmHarmsNobody;
 import dev.weft.sim.check.CaughtUpBeforeServing;
@@ -62,6 +63,7 @@ final class Simulation {
     private final Timeline timeline;
     private final Workload workload;
     private final Bank bank;
+    private final Errands errands;
     private final Cluster cluster;
     private final Weather weather;
     private final Faults faults;
@@ -73,11 +75,12 @@ final class Simulation {
         this.timeline = timeline;
         workload = new Workload(timeline);
         bank = new Bank(timeline);
+        errands = new Errands(timeline, bank);
         cluster = new Cluster(
                 timeline,
                 scenario.shape(nodes, timeline),
                 bank::nowMillis,
-                stack -> bank.beside(workload.application(stack), stack));
+                stack -> errands.beside(bank.beside(workload.application(stack), stack), stack));
         cluster.onBoot(stack -> stack.threads.timeTransactionsBy(() -> bank.nowMillis() + clockError(stack)));
         weather = new Weather(cluster);
         faults = new Faults(cluster, weather, workload);
@@ -158,6 +161,10 @@ final class Simulation {
         if (scenario == Scenario.TRANSFERS) {
             bank.begin(cluster, weather);
             workload.burstWith(bank::burst);
+        } else if (scenario == Scenario.SUBMISSIONS) {
+            bank.open(cluster, weather);
+            errands.begin(cluster);
+            workload.burstWith(errands::burst);
         }
         if (timeline.chance(0.7)) {
             // In the other runs, the faults meet objects that are being made.
@@ -175,6 +182,8 @@ final class Simulation {
         finishPlans();
         if (scenario == Scenario.TRANSFERS && timeline.violation() == null) {
             bank.close(cluster, DRAIN_LIMIT_NANOS);
+        } else if (scenario == Scenario.SUBMISSIONS && timeline.violation() == null) {
+            errands.close(cluster, DRAIN_LIMIT_NANOS);
         }
         if (timeline.violation() == null) {
             causality.afterAudit();

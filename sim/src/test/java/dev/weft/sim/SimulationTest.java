@@ -41,6 +41,11 @@ class SimulationTest {
     }
 
     @Test
+    void submissionsEndOnceThroughRandomFaults() throws InterruptedException {
+        assertPasses(30, Scenario.SUBMISSIONS);
+    }
+
+    @Test
     void aZoneIsLostLikeAMachine() throws InterruptedException {
         assertPasses(20, Scenario.ZONES);
         assertPasses(20, Scenario.ZONES_LOST_IN_TURN);

@@ -76,9 +76,14 @@ public final class Bank {
         return timeline.now() / Timeline.MILLI + aheadMillis;
     }
 
-    public void begin(Cluster cluster, Weather weather) {
+    /** Lets threads be started, and starts none. */
+    public void open(Cluster cluster, Weather weather) {
         members = cluster.members;
         isCalmSince = weather::isCalmSince;
+    }
+
+    public void begin(Cluster cluster, Weather weather) {
+        open(cluster, weather);
         flowing = true;
         flow();
     }
@@ -105,16 +110,20 @@ public final class Bank {
         audit(Stream.concat(ACCOUNTS.stream(), opened.stream()).toList());
         awaitIdle(limitNanos);
         books.require(hasAudited, "the last audit failed");
+        awaitExpiry(cluster, TransactionKeys.FLAG, "a decision or an ID is never cleared away");
+    }
 
+    /** Lets days pass until no key but the flag begins as that does. */
+    void awaitExpiry(Cluster cluster, Ref flag, String otherwise) {
         long deadline = timeline.now() + CLEARING_LIMIT_NANOS;
-        while (timeline.violation() == null && hasLeftovers(cluster)) {
-            books.require(timeline.now() < deadline, "a decision or an ID is never cleared away");
+        while (timeline.violation() == null && hasLeftovers(cluster, flag)) {
+            books.require(timeline.now() < deadline, otherwise);
             aheadMillis += TimeUnit.DAYS.toMillis(1); // IDs expire, and the hourly searches fall due
             var _ = timeline.runUntil(() -> false, Timeline.SECOND);
         }
     }
 
-    private void awaitIdle(long limitNanos) {
+    void awaitIdle(long limitNanos) {
         if (!timeline.runUntil(() -> running.stream().noneMatch(job -> job.stack.process.isAlive()), limitNanos)) {
             timeline.fail(
                     "Progress",
@@ -125,14 +134,14 @@ public final class Bank {
         }
     }
 
-    private static boolean hasLeftovers(Cluster cluster) {
+    private static boolean hasLeftovers(Cluster cluster, Ref flag) {
         return cluster.nodes.stream()
                 .map(node -> node.stack() == null ? null : node.stack().shards)
                 .anyMatch(shards -> shards != null
                         && IntStream.range(0, cluster.shape.shards())
                                 .filter(shards::serves)
-                                .anyMatch(shard -> shards.refs(shard, TransactionKeys.FLAG.bytes()).stream()
-                                        .anyMatch(key -> !key.equals(TransactionKeys.FLAG))));
+                                .anyMatch(shard -> shards.refs(shard, flag.bytes()).stream()
+                                        .anyMatch(key -> !key.equals(flag))));
     }
 
     private void startAny() {
@@ -388,12 +397,12 @@ public final class Bank {
 
     // Threads
 
-    private Account call(Stack from, Ref account, BankApplication.Code code) {
+    Account call(Stack from, Ref account, BankApplication.Code code) {
         requests.add(code);
         return BankApplication.call(from, account, requests.size() - 1);
     }
 
-    private void start(String name, Runnable ifFailed, Consumer<Stack> job) {
+    void start(String name, Runnable ifFailed, Consumer<Stack> job) {
         start(timeline.any(members).stack(), name, ifFailed, job);
     }
 

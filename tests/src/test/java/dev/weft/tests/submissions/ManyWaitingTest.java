@@ -155,7 +155,7 @@ class ManyWaitingTest {
                     Path next = version(number);
                     survive(
                             "a roll",
-                            () -> System.out.print(weft("cluster", "roll", "--dir", cluster(), "--app", next)));
+                            () -> weft("cluster", "roll", "--dir", cluster(), "--app", next));
                 }
                 for (String node : List.of("node-1", "node-3")) {
                     survive("a node's kill", () -> local.kill(node));
@@ -169,7 +169,7 @@ class ManyWaitingTest {
                     for (LocalProcess process : local.processes()) {
                         local.kill(process.name());
                     }
-                    weft("cluster", "up", "--dir", cluster());
+                    weft("cluster", "up", "--dir", cluster(), "--nodes", 4, "--app", version(4));
                 });
                 client(first, "open").awaitSuccess();
                 System.out.println(joiner.awaitLine("wrong: "));

@@ -1,5 +1,7 @@
 package dev.weft.thread.submission;
 
+import java.util.random.RandomGenerator;
+import java.util.SplittableRandom;
 import dev.weft.Retry;
 import dev.weft.loop.Loop;
 import dev.weft.loop.log.LoopLog;
@@ -67,6 +69,9 @@ final class Turns {
     private final Listener listener;
     private final NodesByAge nodes;
 
+    /** It is seeded, so that the simulation can repeat a run. */
+    private final RandomGenerator jitter;
+
     private final List<Lost> unfenced = new ArrayList<>();
     private final Queue<Lost> fenced = new ArrayDeque<>();
 
@@ -93,6 +98,7 @@ final class Turns {
         this.runner = runner;
         this.listener = listener;
         this.nodes = new NodesByAge(local);
+        this.jitter = new SplittableRandom(local.self);
     }
 
     /** Writes a new submission. Unless others wait, that write also begins its first attempt. */
@@ -116,7 +122,7 @@ final class Turns {
         }
         Unfinished added = agenda.add(place);
         if (head.runner == 0) {
-            queue(added, head.setbacks == 0 ? 0 : BACKOFF.after(head.setbacks).toNanos());
+            queue(added, head.setbacks == 0 ? 0 : BACKOFF.after(head.setbacks, jitter).toNanos());
             return added;
         }
         agenda.assign(added, head.runner);
@@ -186,10 +192,10 @@ final class Turns {
             int count = last == null ? 1 : last.count() + 1;
             // The primary has tried out of turn, so the search begins at the youngest.
             one.search = new Unfinished.Search(last == null ? Long.MAX_VALUE : declinedBy, count);
-            queue(one, SEARCH_BACKOFF.after(count).toNanos());
+            queue(one, SEARCH_BACKOFF.after(count, jitter).toNanos());
         } else {
             one.search = null;
-            queue(one, cause == Cause.DRAIN ? 0 : BACKOFF.after(head.setbacks).toNanos());
+            queue(one, cause == Cause.DRAIN ? 0 : BACKOFF.after(head.setbacks, jitter).toNanos());
         }
     }
 

@@ -1,9 +1,9 @@
 package dev.weft.spi;
 
-import java.util.random.RandomGenerator;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 
 /** Exponential back-off with jitter. */
 public record Backoff(Duration first, Duration longest) {

@@ -1,7 +1,7 @@
 package dev.weft.sim;
 
-import dev.weft.sim.bank.Errands;
 import dev.weft.sim.bank.Bank;
+import dev.weft.sim.bank.Errands;
 import dev.weft.sim.check.CalmHarmsNobody;
 import dev.weft.sim.check.CaughtUpBeforeServing;
 import dev.weft.sim.check.FailedThreadsOverwriteNothing;

@@ -58,11 +58,13 @@ final class ErrandRunning implements TaskRunning {
         errands.require(log.size() > errand.finished.size(), errand, "has lost a finished step");
         for (int step = 0; step < Errand.STEPS; step++) {
             attempt.beforeStep("step " + step);
-            byte[] result = step + 1 < log.size() ? log.get(step + 1).ending().bytes() : runStep(errand, attempt, number, step);
+            byte[] result =
+                    step + 1 < log.size() ? log.get(step + 1).ending().bytes() : runStep(errand, attempt, number, step);
             if (step == errand.finished.size()) {
                 errand.finished.add(result);
             }
-            errands.require(Arrays.equals(result, errand.finished.get(step)), errand, "has another result for step " + step);
+            errands.require(
+                    Arrays.equals(result, errand.finished.get(step)), errand, "has another result for step " + step);
             if (number == 1 && step == errand.failsAfter) {
                 throw new ThreadFailedError("planned");
             }

@@ -79,7 +79,9 @@ public final class Errands {
         all.put(errand.id, errand);
         for (int i = timeline.chance(0.3) ? 2 : 1; i > 0; i--) {
             repeat("the submit of " + errand.id, stack -> {
-                var _ = stack.threads.submissions().submit(errand.id, "errand", LogEntry.ofTask(new byte[errand.resultBytes]));
+                var _ = stack.threads
+                        .submissions()
+                        .submit(errand.id, "errand", LogEntry.ofTask(new byte[errand.resultBytes]));
                 accepted(errand);
             });
         }
@@ -118,14 +120,20 @@ public final class Errands {
 
     /** Only a started thread fails with its member. Any other would wait for the next by the real clock. */
     private void join(Stack stack, Errand errand) {
-        var _ = stack.threads.start("joiner", () -> judge(errand, stack.threads.submissions().join(errand.id, Long.MAX_VALUE, true)), _ -> new byte[0]);
+        var _ = stack.threads.start(
+                "joiner",
+                () -> judge(errand, stack.threads.submissions().join(errand.id, Long.MAX_VALUE, true)),
+                _ -> new byte[0]);
     }
 
     private boolean judge(Errand errand, Optional<Status> status) {
         require(status.isPresent() || !errand.isAccepted, errand, "was accepted, and is unknown");
         Ending ending = status.map(Status::ending).orElse(null);
         String outcome = ending == null ? "unknown" : ending.kind() + ": " + ending.message();
-        require(errand.outcome == null || errand.outcome.equals(outcome), errand, "has ended twice: " + errand.outcome + ", and " + outcome);
+        require(
+                errand.outcome == null || errand.outcome.equals(outcome),
+                errand,
+                "has ended twice: " + errand.outcome + ", and " + outcome);
         boolean isRight = ending == null
                 || outcome.equals("RETURNED: returned by attempt " + errand.attempts)
                 || (ending.kind() == Ending.Kind.INTERRUPTED && errand.cancelsSent > 0);
@@ -138,7 +146,9 @@ public final class Errands {
     public void close(Cluster cluster, long limitNanos) {
         flowing = false;
         bank.awaitIdle(limitNanos);
-        all.values().stream().filter(errand -> errand.awaitsCancel && !errand.isCancelled()).forEach(this::cancel);
+        all.values().stream()
+                .filter(errand -> errand.awaitsCancel && !errand.isCancelled())
+                .forEach(this::cancel);
         bank.awaitIdle(limitNanos);
         for (Errand errand : all.values()) {
             bank.start("the last join of " + errand.id, () -> {}, stack -> {

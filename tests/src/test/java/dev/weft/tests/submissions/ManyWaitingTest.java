@@ -153,9 +153,7 @@ class ManyWaitingTest {
                 survive("the second submitter", () -> joiner.awaitLine("all are submitted"));
                 for (int number = 2; number <= 4; number++) {
                     Path next = version(number);
-                    survive(
-                            "a roll",
-                            () -> weft("cluster", "roll", "--dir", cluster(), "--app", next));
+                    survive("a roll", () -> weft("cluster", "roll", "--dir", cluster(), "--app", next));
                 }
                 for (String node : List.of("node-1", "node-3")) {
                     survive("a node's kill", () -> local.kill(node));

@@ -14,14 +14,17 @@ import dev.weft.thread.message.Interrupt;
 import dev.weft.thread.state.Lifetime;
 import dev.weft.thread.state.ThreadSegments;
 import dev.weft.thread.submission.Request.Over;
+import dev.weft.thread.submission.SubmissionMessages.Found;
 import dev.weft.thread.submission.SubmissionMessages.Raise;
 import dev.weft.thread.submission.SubmissionMessages.Run;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
@@ -54,6 +57,9 @@ final class Runner {
     /** Those whose threads have failed, and may still run somewhere. */
     private final List<Attempt> unfenced = new ArrayList<>();
 
+    /** The threads of both, and of those whose reports are not yet saved. */
+    private final Set<ThreadId> unsettled = new HashSet<>();
+
     private int unreported;
     private boolean isDrained;
     private boolean isEmptying;
@@ -79,6 +85,7 @@ final class Runner {
 
     void register(Inbox inbox) {
         inbox.on(Run.TAG, (_, in) -> offered(Run.read(in)));
+        inbox.on(Found.TAG, (_, in) -> found(Found.read(in)));
         inbox.on(Raise.TAG, (_, in) -> raise(Raise.read(in)));
     }
 
@@ -106,9 +113,16 @@ final class Runner {
                 name, () -> attempt.begin() ? tasks.run(attempt) : null, tasks::encode, local.loop.heldNanos());
         attempt.bind(Objects.requireNonNull(segments.get(lifetime.thread())));
         running.put(lifetime.thread(), attempt);
+        unsettled.add(lifetime.thread());
         lifetime.whenEnded(() -> ended(attempt));
         emptyIfDrained();
         return lifetime.thread();
+    }
+
+    private void found(Found found) {
+        if (!unsettled.contains(found.attempt())) {
+            report(found.id(), Over.because(found.turn(), found.attempt(), Over.Cause.DRAIN, "its end was lost"));
+        }
     }
 
     private void raise(Raise raise) {
@@ -149,7 +163,9 @@ final class Runner {
         }
         room.leave(attempt.share);
         Over over = attempt.maybeReport();
-        if (over != null) {
+        if (over == null) {
+            unsettled.remove(attempt.segment().id);
+        } else {
             report(attempt.id(), over);
         }
         return true;
@@ -157,7 +173,10 @@ final class Runner {
 
     private void report(String id, Over over) {
         unreported++;
-        var _ = requests.ask(id, over, _ -> unreported--);
+        var _ = requests.ask(id, over, _ -> {
+            unreported--;
+            unsettled.remove(over.thread());
+        });
     }
 
     /** If this node left now, an attempt that has ended would count as lost. */

@@ -71,6 +71,20 @@ public final class SubmissionMessages {
         }
     }
 
+    /** A new primary has found this attempt in a head. If its node knows nothing of it, its report was among data that has been lost. */
+    public record Found(String id, long turn, ThreadId attempt) implements Message {
+        public static final int TAG = 145;
+
+        static Found read(In in) {
+            return new Found(in.string(), in.varint(), ThreadId.read(in));
+        }
+
+        @Override
+        public void write(Out out) {
+            attempt.write(out.u8(TAG).string(id).varint(turn));
+        }
+    }
+
     /** Has an attempt's node cancel or kill it. */
     public record Raise(ThreadId attempt, SignalId signal, boolean kills) implements Message {
         public static final int TAG = 144;

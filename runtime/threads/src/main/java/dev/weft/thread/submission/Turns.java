@@ -1,7 +1,5 @@
 package dev.weft.thread.submission;
 
-import java.util.random.RandomGenerator;
-import java.util.SplittableRandom;
 import dev.weft.Retry;
 import dev.weft.loop.Loop;
 import dev.weft.loop.log.LoopLog;
@@ -16,6 +14,7 @@ import dev.weft.thread.records.RecordSet;
 import dev.weft.thread.records.RecordSets;
 import dev.weft.thread.submission.Ledger.Place;
 import dev.weft.thread.submission.Request.Over.Cause;
+import dev.weft.thread.submission.SubmissionMessages.Found;
 import dev.weft.thread.submission.SubmissionMessages.Raise;
 import dev.weft.thread.submission.SubmissionMessages.Run;
 import java.time.Duration;
@@ -24,7 +23,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -122,7 +123,11 @@ final class Turns {
         }
         Unfinished added = agenda.add(place);
         if (head.runner == 0) {
-            queue(added, head.setbacks == 0 ? 0 : BACKOFF.after(head.setbacks, jitter).toNanos());
+            queue(
+                    added,
+                    head.setbacks == 0
+                            ? 0
+                            : BACKOFF.after(head.setbacks, jitter).toNanos());
             return added;
         }
         agenda.assign(added, head.runner);
@@ -131,6 +136,7 @@ final class Turns {
         } else if (head.thread == 0) {
             local.send(head.runner, Run.of(place.id(), head));
         } else {
+            local.send(head.runner, new Found(place.id(), head.turn, Objects.requireNonNull(head.attempt())));
             passSignalOn(place, head);
         }
         return added;
@@ -195,7 +201,11 @@ final class Turns {
             queue(one, SEARCH_BACKOFF.after(count, jitter).toNanos());
         } else {
             one.search = null;
-            queue(one, cause == Cause.DRAIN ? 0 : BACKOFF.after(head.setbacks, jitter).toNanos());
+            queue(
+                    one,
+                    cause == Cause.DRAIN
+                            ? 0
+                            : BACKOFF.after(head.setbacks, jitter).toNanos());
         }
     }
 

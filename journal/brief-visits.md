@@ -54,6 +54,8 @@ Of the calls to facilities that came from another node, nearly all are now kept.
 - **An attempt that had used its time slice was to be a long one.** It was mostly one that the system had descheduled, and one such attempt stopped its method's next 16,000. It now gets a second slice.
 - **The simulation was thought to make attempts.** Its application did not pass the question on, so it made none, and passed. Three mutants that it missed showed that.
   It still misses two: a holder that has not written yet, and a hold that changes nothing. `KeptAttemptsTest` has those.
+- **A waiter's lambda was to find that its body had been replaced, and use it as a handle.** It read the old fields, so the waiter never woke. This was never released.
+  A waiting frame may now hold only numbers and strings. To allow a record of those too, its class must be looked at beforehand, without the lock.
 - **Fewer instructions were to be as much less time,** again. A node's batch holds the messages of about two plans and [begins with cold caches](cold-batches.md), so about half of its time is paid once for each line of code that it touches.
   While any usual call takes the ordinary path, attempts *add* lines to the batch.
 

@@ -10,6 +10,7 @@ import dev.weft.Weft;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -388,42 +390,93 @@ class BriefVisitsTest {
         assertThat(tally().total()).isEqualTo(10L * calls + 2);
     }
 
+    /** The ways in which a waiter's local variable can lead to its object's state. */
+    enum Way {
+        PART,
+        ASSIGNED_PART,
+        VIEW,
+        LAMBDA,
+        INNER_OBJECT,
+        ARRAY_WITH_THIS
+    }
+
     @Shared
     static class Desk {
-        private final List<String> queue = new ArrayList<>();
-        private int waiters;
+        private List<String> queue = new ArrayList<>();
+        private int posts;
+        private boolean hasWaiter;
 
-        /** It has the list in hand while it waits. */
-        synchronized String awaitInList() throws InterruptedException {
-            List<String> own = queue;
-            waiters++;
-            while (own.isEmpty()) {
-                wait();
+        private final class Clerk {
+            int seen() {
+                return posts;
             }
-            return own.removeFirst();
         }
 
-        synchronized int waiters() {
-            return waiters;
+        synchronized void awaitPost(Way way) throws InterruptedException {
+            hasWaiter = true;
+            switch (way) {
+                case PART -> {
+                    for (List<String> own = queue; own.isEmpty(); ) {
+                        wait();
+                    }
+                }
+                case ASSIGNED_PART -> {
+                    List<String> own = new ArrayList<>();
+                    queue = own;
+                    while (own.isEmpty()) {
+                        wait();
+                    }
+                }
+                case VIEW -> {
+                    for (List<String> own = Collections.unmodifiableList(queue); own.isEmpty(); ) {
+                        wait();
+                    }
+                }
+                case LAMBDA -> {
+                    for (IntSupplier own = () -> posts; own.getAsInt() == 0; ) {
+                        wait();
+                    }
+                }
+                case INNER_OBJECT -> {
+                    for (Clerk own = new Clerk(); own.seen() == 0; ) {
+                        wait();
+                    }
+                }
+                case ARRAY_WITH_THIS -> {
+                    for (Desk[] own = {this}; own[0].posts == 0; ) {
+                        wait();
+                    }
+                }
+            }
         }
 
-        synchronized boolean post(String item) {
-            queue.add(item);
+        synchronized boolean hasWaiter() {
+            return hasWaiter;
+        }
+
+        synchronized boolean post() {
+            posts++;
+            queue.add("parcel");
             notify();
             return isAttempt();
         }
     }
 
     @Test
-    void aWaiterThatHoldsAPartSeesWhatIsPutInIt() throws Exception {
+    void aWaiterThatHasAWayToTheStateKeepsItsBody() throws Exception {
         Desk practice = Weft.get(Desk.class, "{" + key + "}practice");
-        Desk desk = Weft.get(Desk.class, "{" + key + "}");
-        untilAttempted(() -> practice.post("x"));
-        LogicalThread<String> waiter = Weft.start(desk::awaitInList);
-        while (desk.waiters() == 0) {
-            Thread.sleep(1);
+        for (Way way : Way.values()) {
+            Desk desk = Weft.get(Desk.class, "{" + key + "}" + way);
+            untilAttempted(practice::post);
+            LogicalThread<Integer> waiter = Weft.start(() -> {
+                desk.awaitPost(way);
+                return 0;
+            });
+            while (!desk.hasWaiter()) {
+                Thread.sleep(1);
+            }
+            assertThat(desk.post()).as("%s", way).isFalse();
+            waiter.join();
         }
-        assertThat(desk.post("parcel")).isFalse();
-        assertThat(waiter.join()).isEqualTo("parcel");
     }
 }

@@ -36,22 +36,20 @@ public final class WaitingFrames {
                 || frame.body != body) {
             return false;
         }
-        boolean mayHavePart = frame.held() != 0 || frame.keepsPart;
         for (SavedLocals locals = frame.savedLocals(); locals != null; locals = locals.next()) {
-            if (!isApart(locals.object0(), body, mayHavePart) || !isApart(locals.object1(), body, mayHavePart)) {
+            if (!isApart(locals.object0()) || !isApart(locals.object1())) {
                 return false;
             }
         }
         return true;
     }
 
-    /** Code that finds the old body by way of another value uses it as a handle. But a saved operand may be stored into at once. */
-    private static boolean isApart(@Nullable Object value, @Nullable Object body, boolean mayHavePart) {
+    /** Any other value may be a part of the body, or lead to it, as a lambda or an inner object does. */
+    private static boolean isApart(@Nullable Object value) {
         return value == null
                 || value instanceof String
                 || value instanceof Frame
-                || value instanceof SavedLocals.WeaversOwn
-                || (value != body && !mayHavePart);
+                || value instanceof SavedLocals.WeaversOwn;
     }
 
     /** For an object that is idle, or whose frames {@link #areAlone}. */

@@ -42,6 +42,20 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class MovingFrames implements Moving {
+    private record Getter(Field field, Function<Object, @Nullable Object> read) {}
+
+    /** For the saved fields that hold references. */
+    private static final ClassValue<List<Getter>> GETTERS = new ClassValue<>() {
+        @Override
+        protected List<Getter> computeValue(Class<?> type) {
+            return Fields.of(type).stream()
+                    .filter(field -> !Modifier.isTransient(field.getModifiers()) && field.getType() != Identity.class)
+                    .filter(field -> !field.getType().isPrimitive())
+                    .map(field -> new Getter(field, Fields.getter(field)))
+                    .toList();
+        }
+    };
+
     /** Only recursions have more, and those are then worked out anew. */
     private static final int MOST_PLACES = 4_096;
 
@@ -167,11 +181,10 @@ final class MovingFrames implements Moving {
 
     private static IdentityHashMap<Object, Field> fieldsByValue(Object body) {
         IdentityHashMap<Object, Field> byValue = new IdentityHashMap<>();
-        for (Field field : Fields.of(body.getClass())) {
-            boolean isSaved = !Modifier.isTransient(field.getModifiers()) && field.getType() != Identity.class;
-            Object value = isSaved && !field.getType().isPrimitive() ? Fields.read(field, body) : null;
+        for (Getter getter : GETTERS.get(body.getClass())) {
+            Object value = getter.read.apply(body);
             if (value != null) {
-                byValue.merge(value, field, (one, other) -> Modifier.isFinal(one.getModifiers()) ? one : other);
+                byValue.merge(value, getter.field, (one, other) -> Modifier.isFinal(one.getModifiers()) ? one : other);
             }
         }
         return byValue;

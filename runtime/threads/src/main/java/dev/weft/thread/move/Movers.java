@@ -56,6 +56,8 @@ public final class Movers {
     /** The packer lets the waiters of so many objects set out before it goes on. */
     private static final int OBJECTS_PER_TURN = 16;
 
+    private static final int LOOKS_PER_TURN = 64;
+
     /** A hold moves with its object once it has lasted through a pause of this length. Most end long before. */
     private static final long HOLD_NANOS = 32 * Limits.MILLI;
 
@@ -157,6 +159,10 @@ public final class Movers {
     /** Those that were quiet at their last look. Closed ones go first. */
     private final ArrayDeque<Move> quiet = new ArrayDeque<>();
 
+    /** Those whose next look is due. */
+    private final ArrayDeque<Move> due = new ArrayDeque<>();
+
+    private boolean isLooking;
     private boolean hasPacker;
 
     Movers(MoveParts parts, Destinations destinations, EditQueue pins, Offers offers) {
@@ -177,7 +183,9 @@ public final class Movers {
     void borrowed(ResidentObject resident) {
         Move move = new Move(resident);
         if (app.invoking().moving() != Moving.NONE && moves.putIfAbsent(resident, move) == null) {
-            lookAfter(move, FIRST_PAUSE_NANOS);
+            move.holder = resident.holder();
+            move.heldSinceNanos = loop.nanoTime();
+            queueForLook(move, FIRST_PAUSE_NANOS);
         }
     }
 
@@ -206,7 +214,34 @@ public final class Movers {
     // Waiting for a quiet moment
 
     private void lookAfter(Move move, long nanos) {
-        loop.schedule(nanos, () -> look(move));
+        loop.schedule(nanos, () -> lookInTurn(move));
+    }
+
+    /** A drain lends thousands of objects at once. Only a closed one holds anybody up. */
+    private void lookInTurn(Move move) {
+        if (move.resident.loan().isClosed()) {
+            look(move);
+        } else {
+            queueForLook(move, 0);
+        }
+    }
+
+    private void queueForLook(Move move, long nanosIfFirst) {
+        due.add(move);
+        if (!isLooking) {
+            isLooking = true;
+            loop.schedule(nanosIfFirst, this::lookAtSome);
+        }
+    }
+
+    private void lookAtSome() {
+        for (int count = 0; count < LOOKS_PER_TURN && !due.isEmpty(); count++) {
+            look(due.remove());
+        }
+        isLooking = !due.isEmpty();
+        if (isLooking) {
+            loop.execute(this::lookAtSome);
+        }
     }
 
     private void lookLater(Move move) {
@@ -217,7 +252,7 @@ public final class Movers {
     private void lookLaterOrAtGrant(Move move) {
         Loop.Timer later = loop.schedule(move.nextPauseNanos(), () -> {
             ResidentLoan.setAtNextGrant(move.resident, null);
-            look(move);
+            lookInTurn(move);
         });
         ResidentLoan.setAtNextGrant(move.resident, () -> {
             later.cancel();

@@ -83,6 +83,8 @@ public final class Movers {
 
         long heldSinceNanos;
 
+        boolean awaitsEdit;
+
         /** Set while the holder's head is pinned for this move. */
         @Nullable
         Edit edit;
@@ -106,6 +108,7 @@ public final class Movers {
         @Override
         public void over(String whyNot) {
             edit = null;
+            awaitsEdit = false;
             if (!whyNot.isEmpty()) {
                 refuse(this, null, whyNot);
             }
@@ -193,6 +196,9 @@ public final class Movers {
     public Map<ResidentObject, Obstacle> obstacles() {
         Map<ResidentObject, Obstacle> found = new LinkedHashMap<>();
         for (Move move : moves.values()) {
+            if (move.awaitsEdit || move.obstacle == null) {
+                continue; // most of them, while thousands move
+            }
             boolean movesWithHold = move.maybeThread() != null && !isRefused(move);
             Obstacle obstacle = move.isOver() || movesWithHold ? null : maybeObstacle(move);
             if (obstacle != null) {
@@ -292,6 +298,7 @@ public final class Movers {
             return false;
         }
         if (hasLongHold(move) && destination.member != local.self && !isRefused(move) && move.maybeThread() != null) {
+            move.awaitsEdit = true;
             pins.add(move, move.resident.loan().isClosed());
             return false;
         }

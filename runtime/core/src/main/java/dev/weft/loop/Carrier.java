@@ -32,12 +32,17 @@ final class Carrier {
     enum Role {
         LEADER,
         HELPER,
+        /** It serves the threads that compute, and is ranked low. */
+        COMPUTER,
         STUCK,
         IDLE
     }
 
     final Thread thread;
     volatile Role role = Role.IDLE;
+
+    /** Whether the kernel ranks it below the other threads. It can then only be a computer again. Changes under the pool's lock. */
+    volatile boolean isLow;
 
     /** Set from before a stretch until its task has been queued again. */
     volatile @Nullable Task task;

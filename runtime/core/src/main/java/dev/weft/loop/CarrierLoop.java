@@ -181,6 +181,11 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     }
 
     @Override
+    public void leaveLowCarrier() {
+        scheduler.leaveLowCarrier();
+    }
+
+    @Override
     public boolean sliceUsed() {
         return scheduler.sliceUsed();
     }

@@ -1,5 +1,6 @@
 package dev.weft.loop;
 
+import java.util.Objects;
 import dev.weft.loop.Carrier.Role;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -9,7 +10,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
- * The carriers and their roles: exactly one leader, about one helper for each core at most, and any that are stuck or idle.
+ * The carriers and their roles: exactly one leader, about one helper and one computer for each core at most, and any that are stuck or idle.
  *
  * <p>Only platform threads take this object's lock. A virtual thread that queued for it would need a carrier to take its
  * turn, while the carriers queued behind it.
@@ -28,7 +29,9 @@ final class CarrierPool {
     private final Consumer<Carrier> work;
     private final Consumer<Throwable> onBug;
     private final ArrayDeque<Carrier> idle = new ArrayDeque<>();
+    private final ArrayDeque<Carrier> idleAndLow = new ArrayDeque<>();
     private volatile int helpers;
+    private volatile int computers;
     private volatile int stuck;
     private volatile int stuckLimit = USUAL_STUCK_LIMIT;
     private volatile boolean stopped;
@@ -62,6 +65,10 @@ final class CarrierPool {
         return helpers;
     }
 
+    boolean mayHaveLow() {
+        return stuck + computers > 0;
+    }
+
     boolean isCrowded() {
         return stuck >= USUAL_STUCK_LIMIT;
     }
@@ -76,6 +83,29 @@ final class CarrierPool {
                 if (wantsHelper()) {
                     addHelper();
                 }
+            }
+        }
+    }
+
+    void recruitComputer() {
+        if (wantsComputer()) {
+            synchronized (this) {
+                if (wantsComputer()) {
+                    computers++;
+                    appoint(Role.COMPUTER);
+                }
+            }
+        }
+    }
+
+    /** Ranks a computer or a stuck carrier low, if it still is in that stretch. A lone one takes little from the others, and is left alone. */
+    void lower(Carrier carrier, long stretch) {
+        if (!carrier.isLow && stuck + computers > 1) {
+            synchronized (this) {
+                carrier.isLow = true; // first, so that it starts no thread if its stretch ends just now
+                carrier.isLow = carrier.stretch() == stretch
+                        && (carrier.role == Role.STUCK || carrier.role == Role.COMPUTER)
+                        && Objects.requireNonNull(carrier.os).lower();
             }
         }
     }
@@ -96,15 +126,19 @@ final class CarrierPool {
         stuck++;
         if (role == Role.LEADER) {
             appoint(Role.LEADER);
-        } else {
+        } else if (role == Role.HELPER) {
             helpers--;
+        } else {
+            computers--;
         }
     }
 
-    /** Called by a helper that has no work, or by a carrier that is no longer stuck. */
+    /** Called by a helper or a computer that has no work, or by a carrier that is no longer stuck. */
     synchronized void retire(Carrier carrier) {
         if (carrier.role == Role.HELPER) {
             helpers--;
+        } else if (carrier.role == Role.COMPUTER) {
+            computers--;
         } else {
             stuck--;
             if (stuck < USUAL_STUCK_LIMIT) {
@@ -112,15 +146,20 @@ final class CarrierPool {
             }
         }
         carrier.role = Role.IDLE;
-        idle.push(carrier);
+        (carrier.isLow ? idleAndLow : idle).push(carrier);
     }
 
     private boolean wantsHelper() {
         return helpers < Math.min(cores, MAX_HELPERS) && hasRoom();
     }
 
+    private boolean wantsComputer() {
+        return computers < Math.min(cores, MAX_HELPERS) && hasRoom();
+    }
+
+    /** A carrier that is ranked low must not call this, since a new thread would inherit that. */
     private void appoint(Role role) {
-        Carrier carrier = idle.poll();
+        Carrier carrier = role == Role.COMPUTER && !idleAndLow.isEmpty() ? idleAndLow.poll() : idle.poll();
         boolean fresh = carrier == null;
         if (carrier == null) {
             carrier = new Carrier("weft-carrier-" + made++, this::live);
@@ -157,6 +196,6 @@ final class CarrierPool {
     }
 
     private synchronized boolean dismiss(Carrier carrier) {
-        return idle.remove(carrier) && carriers.remove(carrier);
+        return (carrier.isLow ? idleAndLow : idle).remove(carrier) && carriers.remove(carrier);
     }
 }

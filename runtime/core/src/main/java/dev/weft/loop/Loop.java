@@ -86,6 +86,12 @@ public interface Loop {
         return false;
     }
 
+    /**
+     * The calling thread has left the application's code, and may be kept off its carrier. If that is ranked low, it goes on on another.
+     * Otherwise it could lose its core while it has the lock, and hold up the loop for as long as the others that compute have theirs.
+     */
+    default void leaveLowCarrier() {}
+
     /** Whether threads have been waiting long for their turn here, for a while. */
     default boolean isOverloaded() {
         return false;

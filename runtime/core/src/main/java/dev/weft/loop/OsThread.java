@@ -36,6 +36,12 @@ final class OsThread {
         return Bean.THREADS.getThreadCpuTime(javaId);
     }
 
+    /** See {@link Niceness}. */
+    boolean lower() {
+        int id = Integer.parseInt(String.valueOf(folder.getFileName()));
+        return Niceness.lower(id, Proc.stat(Path.of("/proc/self")).map(Proc.Stat::niceness).orElse(0));
+    }
+
     Proc.Usage usage() {
         return Proc.usage(folder);
     }

@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  * queue too while its stretches are long on average, since the time then goes to the application and not the runtime,
  * but only as many as find a core: code that is not compiled yet is slow too, and more carriers only make it slower.
  *
+ * <p>A thread that uses up several slices in a row <b>computes</b>, unless others wait for its lock. It goes to a queue that only
+ * <b>computers</b> serve, and the kernel ranks those below all other carriers, as it does a carrier that is stuck in such code. So a
+ * short call that has only lost its core for a while does not wait behind such threads either.
+ *
  * <p>Interrupted threads go first, even if the batch is over. Next come urgent ones, which hold a lock that others queue
  * for. Otherwise a lock would change hands once for each trip through the ready queue, and a backlog would feed itself.
  *
@@ -75,6 +79,9 @@ final class Scheduler {
     /** One is too few: a slice is wall time, so a carrier that loses its core may get nothing done in it. */
     private static final int HURRIED_STRETCHES = 4;
 
+    /** A thread computes once it has used up so many slices in a row. A slice is wall time, so fewer would catch short calls. */
+    private static final int SLICES_OF_COMPUTING = 3;
+
     /** How long a thread that its gate refused may wait for its next try. */
     static final long RETRY_NANOS = 500_000;
 
@@ -91,6 +98,7 @@ final class Scheduler {
     final Backlog backlog = new Backlog(ready, urgent, interrupted);
 
     private final Queue<Task> preempted = new ConcurrentLinkedQueue<>();
+    private final Queue<Task> computing = new ConcurrentLinkedQueue<>();
 
     /** Each has a helper coming for it. They have been claimed. */
     private final Queue<Task> rescued = new ConcurrentLinkedQueue<>();
@@ -203,12 +211,16 @@ final class Scheduler {
     }
 
     boolean hasWaiting() {
-        return !ready.isEmpty() || !urgent.isEmpty() || !interrupted.isEmpty() || !preempted.isEmpty();
+        return !ready.isEmpty() || !urgent.isEmpty() || !interrupted.isEmpty() || !preempted.isEmpty() || !computing.isEmpty();
     }
 
     /** Whether one more helper would have work. */
     boolean hasWorkForHelpers() {
         return !preempted.isEmpty() || needsReadyHelpers(pool.helpers() + 1);
+    }
+
+    boolean hasWorkForComputers() {
+        return !computing.isEmpty();
     }
 
     /** The leader comes back to the loop's turn at the deadline, or when nothing is ready. */
@@ -248,6 +260,24 @@ final class Scheduler {
         return false;
     }
 
+    void leaveLowCarrier() {
+        if (!pool.mayHaveLow()) {
+            return;
+        }
+        for (Carrier carrier : pool.carriers) {
+            Task task = carrier.task;
+            if (task != null && task.thread == Thread.currentThread()) {
+                if (carrier.role == Carrier.Role.COMPUTER || carrier.role == Carrier.Role.STUCK) {
+                    task.yields = true;
+                    task.hasComputed = true;
+                    Thread.yield();
+                    task.hasComputed = false;
+                }
+                return;
+            }
+        }
+    }
+
     void hurry(Thread thread) {
         if (VirtualThreads.scheduledOf(thread) instanceof Task task && task.scheduler == this) {
             task.hurriedStretches = HURRIED_STRETCHES;
@@ -273,7 +303,7 @@ final class Scheduler {
 
     /** Gives one thread that {@linkplain Task#wasBlocked was blocked} a carrier of its own, since the others may all wait for the loop lock. */
     void rescueBlocked() {
-        for (Queue<? extends Ready> queue : List.of(urgent, ready, preempted)) {
+        for (Queue<? extends Ready> queue : List.of(urgent, ready, preempted, computing)) {
             for (Ready next : queue) {
                 if (next instanceof Task task && task.wasBlocked && task.claim()) {
                     rescued.add(task);
@@ -287,18 +317,43 @@ final class Scheduler {
     private void work(Carrier carrier) {
         if (carrier.role == Carrier.Role.LEADER) {
             lead(carrier);
+        } else if (carrier.role == Carrier.Role.COMPUTER) {
+            compute(carrier);
         } else {
             help(carrier);
         }
         if (!pool.isStopped()) {
             pool.retire(carrier);
-            // Whoever queued work just now may have counted on this carrier.
-            if (hasWorkForHelpers()) {
-                pool.recruitHelper();
-            }
+            recruit(carrier); // whoever queued work just now may have counted on this carrier
             if (hasReady()) {
                 wakeLeader();
             }
+        }
+    }
+
+    /** A carrier that is ranked low leaves it to the watchdog. */
+    private void recruit(Carrier caller) {
+        if (!caller.isLow) {
+            recruit();
+        } else if (hasWorkForHelpers() || hasWorkForComputers()) {
+            watchdog.noteWork();
+            watchdog.wake();
+        }
+    }
+
+    void recruit() {
+        if (hasWorkForHelpers()) {
+            pool.recruitHelper();
+        }
+        if (hasWorkForComputers()) {
+            pool.recruitComputer();
+        }
+    }
+
+    private void compute(Carrier carrier) {
+        boolean computes = true;
+        for (Task task; computes && !pool.isStopped() && (task = claimFirst(computing)) != null; ) {
+            computes = run(carrier, task, System.nanoTime());
         }
     }
 
@@ -504,9 +559,12 @@ final class Scheduler {
         carrier.task = task;
         carrier.begin(now);
         watchdog.noteWork();
+        int usedSlices = task.usedSlices;
+        task.usedSlices = 0; // another carrier may have the task as soon as it has parked
         boolean again = task.run();
         long flags = carrier.end();
-        if (again && flags != 0) {
+        if (again && flags != 0 && !task.hasComputed) {
+            task.usedSlices = Math.min(usedSlices + 1, SLICES_OF_COMPUTING);
             preempt(carrier, task);
         } else if (again) {
             submit(task);
@@ -516,13 +574,15 @@ final class Scheduler {
     }
 
     private void preempt(Carrier carrier, Task task) {
-        boolean othersWait = !preempted.isEmpty();
+        boolean othersWait = !preempted.isEmpty() || !computing.isEmpty();
         // A single pre-emption may only mean that the carrier lost its core for a while.
         if (othersWait && carrier.role == Carrier.Role.LEADER) {
             watchdog.alert();
         }
-        if (enqueue(task, preempted) && (othersWait || carrier.role != Carrier.Role.HELPER)) {
-            pool.recruitHelper();
+        boolean computes = task.usedSlices == SLICES_OF_COMPUTING && !task.gate.isUrgent();
+        boolean servesItself = carrier.role == (computes ? Carrier.Role.COMPUTER : Carrier.Role.HELPER);
+        if (enqueue(task, computes ? computing : preempted) && !(servesItself && (carrier.isLow || !othersWait))) {
+            recruit(carrier);
         }
     }
 

@@ -41,6 +41,12 @@ final class Task extends VirtualThreads.Scheduled implements Ready {
 
     long queuedNanos;
 
+    /** How many stretches in a row it has used up. Only its carrier uses this. */
+    int usedSlices;
+
+    /** It yields only to leave a carrier that may be ranked low, and so is ready, not pre-empted. */
+    boolean hasComputed;
+
     /** The leader, while that runs the task in its turn in the queue. Only then may the thread take over a job. */
     @Nullable
     Carrier leader;

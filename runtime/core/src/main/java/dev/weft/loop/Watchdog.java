@@ -12,6 +12,7 @@ import java.util.function.Consumer;
  *   <li>After a slice the stretch is <b>overdue</b>: {@link Attention} goes up, and woven code yields at its next poll.
  *   <li>If the thread then blocks or computes without yielding, it is in library code or pinned, and the carrier is
  *       <b>stuck</b>: another takes its role. A carrier that only waits for a core, or for the loop lock, is left alone.
+ *   <li>A stuck carrier that computes, and a computer, are ranked below the other threads.
  *   <li>If so many are stuck that nothing else may run, and that lasts, they may be waiting for a thread in the queue.
  *       More are allowed, slowly.
  *   <li>If the loop itself stands still, it may be waiting for one too. Those that were blocked at a Java monitor are run beside it.
@@ -104,9 +105,7 @@ final class Watchdog {
             for (Carrier carrier : scheduler.pool.carriers) {
                 busy |= inspect(carrier, now);
             }
-            if (scheduler.hasWorkForHelpers()) {
-                scheduler.pool.recruitHelper();
-            }
+            scheduler.recruit();
             relieveJam(now);
             quietTicks = busy ? 0 : quietTicks + 1;
             if (quietTicks >= QUIET_TICKS_BEFORE_SLEEP) {
@@ -141,22 +140,41 @@ final class Watchdog {
         if (carrier.role != Carrier.Role.LEADER) {
             waryUntilNanos = now + WARY_NANOS;
         }
+        if (carrier.role == Carrier.Role.COMPUTER
+                || ((stretch & Carrier.STUCK) != 0 && !carrier.isLow && hasComputed(carrier, os))) {
+            scheduler.pool.lower(carrier, stretch);
+        }
+        if (carrier.isLow) {
+            tickNanos = Math.min(tickNanos, SLICE_NANOS); // more such calls will come, and each begins on the leader
+        }
         if ((stretch & Carrier.STUCK) != 0) {
             if (overdue || ticks % TICKS_PER_REMINDER == 0) {
                 carrier.toggle(stretch, Carrier.OVERDUE);
             }
         } else if (overdue) {
-            if (os.cpuNanos() - carrier.cpuNanosWhenOverdue > GRACE_NANOS
-                    || (!awaitsLoopLock(carrier) && os.isBlocked())) {
+            if (hasComputed(carrier, os) || (!awaitsLoopLock(carrier) && os.isBlocked())) {
                 scheduler.pool.relieve(carrier, stretch);
                 alert();
             }
-        } else if (carrier.role == Carrier.Role.LEADER || scheduler.hasWorkForHelpers()) {
+        } else if (shouldYield(carrier, now - stretch)) {
             tickNanos = Math.min(tickNanos, SLICE_NANOS);
             carrier.toggle(stretch, Carrier.OVERDUE);
             carrier.cpuNanosWhenOverdue = os.cpuNanos();
         }
         return true;
+    }
+
+    private static boolean hasComputed(Carrier carrier, OsThread os) {
+        return os.cpuNanos() - carrier.cpuNanosWhenOverdue > GRACE_NANOS;
+    }
+
+    /** A helper's thread must yield even if nobody waits, or it would never be found to compute. */
+    private boolean shouldYield(Carrier carrier, long tookNanos) {
+        return switch (carrier.role) {
+            case COMPUTER -> scheduler.hasWorkForComputers();
+            case HELPER -> scheduler.hasWorkForHelpers() || tookNanos > WARY_TICK_NANOS;
+            default -> true;
+        };
     }
 
     /** Its successor would wait for the same holder, and take a share of the cores from it. */

@@ -90,6 +90,7 @@ public final class Invocations {
         } catch (Throwable e) {
             call.thrown = e;
         }
+        call.segment.loop().leaveLowCarrier();
         return leave(call);
     }
 

@@ -46,7 +46,8 @@ The small object ran first, while the nodes were still compiling, so ratios abov
 
 ## What is left
 
-- **A class that is not plain still pays the whole pass,** as does a JGraphT graph.
+- **A class that is not plain still pays the whole pass.** To read one weight of a JGraphT graph of 13,000 places takes 235 and 245 ms, against 267 before. The graph makes its edges by reflection, and has collections of its own.
+  By a profile, two thirds of that time go to claiming its parts again, and a third to writing them.
 - **A home-made sorted list, heap or hash table with keys of the application's classes** costs a pass over that table for each change. Sums that can be updated, such as one over neighbouring pairs, would end that, and need a new record.
 - **A hash table whose keys may call shared objects, or are collections,** has their hashes in its head, and is compared whole. So are `IdentityHashMap`, `ConcurrentLinkedDeque`, and subclasses of lists.
 - **An object on loan** sends its whole state with each write. A dead holder's object is loaded again, and a load folds and reads everything.

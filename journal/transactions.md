@@ -101,3 +101,26 @@ old and empty disks and full stops, and some of its backups were restored. Nothi
 - **A repeat ran again if its ID's node had a wall clock a day ahead,** though a clock's jump may only cost time. No check had both a jump and a repeat in one window. A member whose clock had once jumped
   also kept the youngest transactions, since their numbers never fall. Both now go by the median of the controllers' clocks. Counting only monotonic time would have started the 24 hours again at each failover.
 - **An ID that was written on loan raised no flag,** so its shard was never swept. The simulation's judge had allowed one key in each shard, taking it for the flag, and so saw this in one seed of 750. It now shows at seed 10.
+
+## A hot key, looked at again
+
+Nothing was built or modelled. This is what the next design must start from.
+
+`bin/bench-operations hot-key` has 256 callers each charge one of 10,000 accounts, and then one hub. The goal for transactions is a quarter of the plain rate. One run, with four nodes and the client on three cores that others used too:
+
+| how the hub is used | calls a second | of the plain rate |
+| --- | --- | --- |
+| plainly | 6,056 | |
+| its monitor is kept over one call to another node, with no wait for a save | 1,056 | 17% |
+| in the client's `synchronized` block | 355 | 6% |
+| in `Weft.atomically` | 87 | 1.4% |
+
+**So no protocol that decides on another node than the hub's can reach the goal,** even if it waits for no save: the second row is its bound. That also explains why passing monitors on with the unsaved decision gained nothing.
+
+| option | verdict |
+| --- | --- |
+| Pass the monitor on when the operation ends, and let the next transaction depend on this one | The next body would run on writes that may be undone, or see a part of a transaction. That breaks rules 4 and 6. To hold its reply back until the first has committed makes the chain serial again |
+| Decide where the body's only call ends, before its reply leaves for the origin | Keeps every rule, for `@Atomic` and for a lambda that ends with a call. The decision is in the hub's shard already, since the hub's intent is written first. It spares both waits and the origin's trips, but stays under the second row |
+| Decide on the hub's node, if the hub is reached by calls after which nothing can fail or use an object | The hub then writes one record and releases as a plain call does, so only this can reach the goal. Each caller must prepare before its last call, and its intent must name a decision whose shard is not known yet if calls nest deeper |
+
+The last needs a model of how an abandoned intent finds its decision. The weaver's test for [frames that travel](../docs/internals/travel.md) may tell which calls are last.

@@ -1,9 +1,9 @@
 package dev.weft.loop;
 
-import java.util.Objects;
 import dev.weft.loop.Carrier.Role;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;

@@ -39,6 +39,7 @@ final class Niceness {
         Linker linker = Linker.nativeLinker();
         ValueLayout number = ValueLayout.JAVA_INT;
         setPriority = linker.downcallHandle(
-                linker.defaultLookup().findOrThrow("setpriority"), FunctionDescriptor.of(number, number, number, number));
+                linker.defaultLookup().findOrThrow("setpriority"),
+                FunctionDescriptor.of(number, number, number, number));
     }
 }

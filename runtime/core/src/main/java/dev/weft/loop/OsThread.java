@@ -39,7 +39,8 @@ final class OsThread {
     /** See {@link Niceness}. */
     boolean lower() {
         int id = Integer.parseInt(String.valueOf(folder.getFileName()));
-        return Niceness.lower(id, Proc.stat(Path.of("/proc/self")).map(Proc.Stat::niceness).orElse(0));
+        return Niceness.lower(
+                id, Proc.stat(Path.of("/proc/self")).map(Proc.Stat::niceness).orElse(0));
     }
 
     Proc.Usage usage() {

@@ -211,7 +211,11 @@ final class Scheduler {
     }
 
     boolean hasWaiting() {
-        return !ready.isEmpty() || !urgent.isEmpty() || !interrupted.isEmpty() || !preempted.isEmpty() || !computing.isEmpty();
+        return !ready.isEmpty()
+                || !urgent.isEmpty()
+                || !interrupted.isEmpty()
+                || !preempted.isEmpty()
+                || !computing.isEmpty();
     }
 
     /** Whether one more helper would have work. */

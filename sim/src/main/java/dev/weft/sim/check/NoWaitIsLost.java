@@ -3,11 +3,13 @@ package dev.weft.sim.check;
 import dev.weft.sim.fault.Weather;
 import dev.weft.sim.load.Observer;
 import dev.weft.sim.load.Place;
+import dev.weft.sim.load.Plan;
 import dev.weft.sim.load.Step;
 import dev.weft.sim.world.Timeline;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * P8. Every permit came with a notification. So if one lies spare while a thread waits, some waiter has been notified,
@@ -41,6 +43,14 @@ public final class NoWaitIsLost implements Observer {
     @Override
     public void finished(Step step, Place place) {
         waits.remove(step);
+    }
+
+    /** A waiter that dies on its way to its object's next owner is only a stub, which ends without a sign. */
+    @Override
+    public void ended(Plan plan, @Nullable Throwable failure) {
+        if (failure != null && plan.hasBeenPacked) {
+            waits.keySet().removeIf(wait -> wait.plan == plan);
+        }
     }
 
     @Override

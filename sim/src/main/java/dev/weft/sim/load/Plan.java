@@ -29,7 +29,7 @@ public final class Plan {
     boolean travels;
 
     /** One of its frames has been packed to move, so its tails may go to another version that has them unchanged. */
-    boolean hasBeenPacked;
+    public boolean hasBeenPacked;
 
     /** A script counts on each of them to. */
     boolean alwaysTravels;

@@ -101,25 +101,83 @@ It ran at 7,700 plans a second on **4 cores**, beside a process that took 0.35 o
 
 So the design stands. The model still has no rescue of records, compaction, resending or clients' threads, and none of its frames travel.
 
+## Heads without segments
+
+The object's side of this step is in [attempts](brief-visits.md), and the result in [the manual](../docs/internals/brief-visits.md#the-head).
+Instructions by `bin/steps`, as rounded medians of 1 to 85 pieces, in one run before and two now. A plan has about 8.2 calls and 2.9 returns.
+
+| piece | in a plan | cb01eca6 | b8b37ac7 | budget |
+| --- | --- | --- | --- | --- |
+| a call arrives | 8.2 | 5,400 | 5,400 | |
+| a facility's visit, kept as an attempt | 4.7 | 53,100 | 27,500 | 15,000 with its arrival |
+| a facility's visit that calls back: the lost attempt, and the ordinary call | 0.6 | | 23,000 and 40,300 | |
+| the base, up to its call | 1 | 26,900 | 26,000 | |
+| the callback | 0.6 | 22,900 | 20,800 | |
+| a quote's answer | 1 | 31,800 | 20,400 | |
+| the waiter goes on, and finishes the tails | 1 | 61,400 | 50,300 | |
+| a return arrives | 2.9 | 4,100 | 3,800 | |
+| the base goes on; its reply leaves after the save | 1 | | 25,700 and 4,500 | |
+| distinct code that 20 heads in a row touch, in KB | | 480 to 510 | 410 to 710 | 100 |
+
+**The budget was missed by more than twice, and a batch touches as much code as before.** About 14,000 of a kept visit's 33,000 are on the thread's side.
+
+| change | gains by itself |
+| --- | --- |
+| A head passes with no segment | It cannot be told apart from the attempt's gain, since an attempt needs a thread that has none |
+| Tails are appended, end in a fixed part, and carry their objects' hashes | Adding one went from 1,580 to 880. Finishing six had taken 29,200 |
+| A call has its object's hash, and its passed members are flat | About 350 and 400 a hop. The questions whether to attempt, and the lobby, took as much back |
+| The times of a method are one array | Not counted alone. A call's timing took 1,200 before |
+| A head waits for its saves unlisted, and passes under a deadline | Not measured. Without the first, most visits to a hot key on a slow node fell back to a segment |
+
+### Time
+
+SATURATED
+
+### The options
+
+| way | why, or why not |
+| --- | --- |
+| Run the call within the hold that delivers it | No head would ever be unlisted. But application code would run under the lock; see [attempts](brief-visits.md#the-options) |
+| Make the segment at once, and attempt only the object's part | No protocol would change. By the tree it keeps about 7,000 a hop |
+| **An unlisted head is a message that is still on its way; chosen** | Delay is always allowed, so only order must be kept: whatever looks the thread up lists it first. No protocol knows of such heads, but for the time limits |
+| List every head at the next tick | With a queue of over 100 ms all heads would get segments, and overload would feed itself. So they have 400 ms, and a busy member tells their origins without listing them |
+| Keep the message as bytes, and patch it to send it on | It would save an estimated 1,300 a hop, and be a second description of a call |
+| [Broadcast interrupts at once after a node is lost](attempts/broadcast-after-a-loss.patch) | In the first 0.5 s after a kill on 6 cores, survivors' batches took 25 to 90 ms, and some interrupts over 200. It spares them 30 ms and a hop. The runs that were to show that were starved by their host, so it is not in |
+
+### Why trimming is over
+
+One trace was disassembled. A crowded node makes a real call every 70 instructions, and loads a reference in 7: to expand it, to test the collector's state, and to test for null.
+Stack slots and prologues are 15% of all, and the shifts of compressed references 5%. No class on the thread's side has over 7 µs a plan in a profile, and its longest methods wait for a table's line.
+A node allocates 54 KB a plan, of which no site has over 3, and makes four virtual threads.
+
+- **Wrong guess: that five visits in six would be attempts at once.** Counters showed 3.7 of 5.5. Another 0.75 met a waiting frame in a hot object, which attempts have since learnt to pass, and 0.7 are lost at the callback.
+- **Wrong guess: that 400 seeds had tested the unlisted heads.** The simulation made no attempts then. With them and the switch at `random`, 1,500 seeds and 14 scenarios had one late error, of a head that had a segment all along and queued for saves.
+
 ## A plan for slots
 
-What is left of a visit is mostly the making and unmaking of its objects: a segment, a route, a resident object, a frame, an identity and a virtual thread's job, each put into a table or a list and taken out again.
-A frame that travels makes all of those for one stretch of code that never waits. So the first slot is **no slot at all**: a visit that ends within one hold of the loop needs no state that anybody else can see.
-In this order, each step for all calls:
+The gain comes when no usual call touches a segment. [Parked attempts](brief-visits.md#a-plan-for-parked-attempts) are the object's side. On the thread's side, a *slot* is a `Head` that stays unlisted for seconds, with a stack of such attempts.
+By the counts above that saves only about 60,000 of a plan's 590,000 instructions. The rest of its worth would be the 170 KB of code that leave the batch, so **measure that first**: time a load whose frames all leave, with the switch at `never` and at `always`.
 
-1. **Let each protocol take its view of a thread from a `Head`,** a value with the baggage's fields, the chain and the passed members. Today `Heartbeats`, `Vouchers`, `Interrupts` and `Causality` each read and write `ThreadSegment`.
-   Split `arrived`, `stepped` and `leaving` into a function of the head, and the listing of a segment. Only a thread that parks needs the listing. It is about 3,500 of a hop.
-2. **Make a segment only when a thread first waits,** from its head. That is the one conversion, and it is in `SegmentParking`. An earlier tier had five, and missed one. A step that is done at once then needs neither `beginStep` nor `endStep`:
-   one test of lease, voucher and chain serves a whole stretch, as long as the stretch is bounded.
-3. **Bound the stretches.** The proof already has each plain method's loops and calls. A method with no loop, no wait and only a last call may run on the loop's own turn. Any other gets a thread, as today.
-   Code that is not compiled yet must get a thread too, or interrupts are late from cold: count uses, as the flat codecs do.
-4. **Make a resident object only when a thread stays in it.** A cold visit then reads the cell into a body, runs, encodes and edits. `Owners.open` must still ask for loans, intents and stuck locks; those are three empty tables nearly always, so one flag can stand for them.
-   The monitor is taken by being the only thread, and the chain gets its entry only if the call leaves while holding it.
-5. **Generate each operation's entry,** from request bytes to the method's arguments and from its last call's arguments to the next request. That drops the arrays of boxes, the handle, `Ref.of`'s second copy and four look-ups of the current frame: about 6,000.
-6. **Then slots proper,** for frames that wait: the base at its call, and the waiter at its quote. They are two of a plan's nine frames, so they come last.
+Listing stays the one conversion. It must then also make the `Outgoing` of each parked call, as `Calls.send` leaves it, or the `Monitors.Wait`. Everything but the following may go on listing the slot. These meet every plan, so each must work on a small interface that a segment and a slot share:
 
-The switch that gives every call a thread is then simply the bound of step 3 set to nothing. The simulation's stand-ins must take both ways, as they now do for loading ahead and drafts. They do not yet have plain readers.
-Steps 1 to 4 should bring a visit to about 15,000, of which the store and the sets are 9,000. So those must halve again too.
+| what meets a parked plan | needs of a slot | today in |
+| --- | --- | --- |
+| `Settled`, and the return | its one open call: target, hop and depth. So a slot is an `Outcall` | `Settling.settled`, `Arrivals.returned` |
+| `Known` | its passed members | `Settling.known` |
+| the timers at 60 ms, to the base and to the tracker | one list of new heads for both, and the `ReportTrail` | `Settling.check`, `HeadReports` |
+| the heartbeat's report, and its retraction | one bit, and the chain. A waiter is in the application for as long as it is a slot | `Heartbeats.examine`, `retract` |
+| `Covered` | its blanket. A slot is dormant by construction, so it needs a voucher only when it wakes, and `letsPass` takes the blanket's | `Vouchers.covered` |
+| a callback | `Head.behind` may be a slot | `Arrivals.called` |
+| the census | a waiter counts as idle | `Census` |
+
+- **Only dormant frames with quiet outer parts may be slots.** An eviction's search then passes them by, as it does such segments, and the sweep lists those that name the lost member.
+  `letsPass` must test the chain and the passed members again if the fence has changed, as `EvictionScan.catchUp` does. A view then lists only the heads that are running.
+- **`Quote.ask` has a `finally`,** so its frame is not dormant, and nor is any waiter like it. Its slot must be among the watchful, which the search and a lapsing blanket go through.
+- **A tenth of the plans are interrupted,** and would be listed. At 7,700 a second that is one in every few batches of a node, which keeps the ordinary path in the cache's way.
+  So a slot must also take an interrupt, and pass an exception on through its tails and its base. Finishing tails without a segment is needed anyway: `TailRunner` uses it only to find its frame, and to fail.
+- In order: tails in an unlisted head; the base with its return and callback; the waiter; interrupts. Extend `Attaching` to list slots at random, and `PassingHeadsTest` with each row above.
+
+The clients were not changed. Their carriers take 57 to 70 µs a plan: 12 to 18 in the kernel, about 9 to thaw stacks that the collector has seen, and 4 for the traces of interrupted plans.
 
 ## One cluster alone on 8 cores
 

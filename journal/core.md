@@ -124,14 +124,25 @@ Instructions by `bin/steps`, as rounded medians of 1 to 85 pieces, in one run be
 | change | gains by itself |
 | --- | --- |
 | A head passes with no segment | It cannot be told apart from the attempt's gain, since an attempt needs a thread that has none |
-| Tails are appended, end in a fixed part, and carry their objects' hashes | Adding one went from 1,580 to 880. Finishing six had taken 29,200 |
-| A call has its object's hash, and its passed members are flat | About 350 and 400 a hop. The questions whether to attempt, and the lobby, took as much back |
-| The times of a method are one array | Not counted alone. A call's timing took 1,200 before |
+| Tails are appended, end in a fixed part, and carry their objects' hashes | Adding one went from 1,580 to 740. Finishing one went from 4,900 to about 3,400, with the next row but one |
+| A call has its object's hash, and its passed members are flat | About 350 a call, and 280 to write the members. The questions whether to attempt, and the lobby, took as much back |
+| The times of a method are one array | Timing a call went from 1,200 to 740 |
 | A head waits for its saves unlisted, and passes under a deadline | Not measured. Without the first, most visits to a hot key on a slow node fell back to a segment |
 
 ### Time
 
-SATURATED
+**No gain in CPU shows.** `bench peak --nodes 4 --rate 4500 --objects 200000 --warmup 40 --seconds 15` ran twice for each row, in turn, on 3 cores of a busy AMD EPYC guest. No run held the rate.
+
+| code | CPU, µs a plan | p50, ms | late interrupts while warming up |
+| --- | --- | --- | --- |
+| cb01eca6 | 540, 510 | 47, 28 | 3, 3 |
+| b8b37ac7, with `weft.attachThreads=always` | 555, 512 | 54, 31 | 6, 4 |
+| b8b37ac7 | 565, 518 | 55, 32 | 0, 0 |
+
+The fall from the first round to the second is the machine's. So cold code holds no interrupt up, as it did in the earlier tier, but attempts have not paid for the lines that they add.
+
+With 8 nodes on 6 cores, 600,000 objects and a kill, one run had a p99 of 46 ms at 627 µs, and missed only by two interrupts of 206 and 212 ms. Another, with tracing and on a busier machine, had 77 ms, and 17 late interrupts while warming up.
+Three clusters side by side on an idle guest had 184 and 527 ms on 6 cores, at 691 µs. Five more such rounds were starved by their host, and there too `always` did as many plans as `never`.
 
 ### The options
 
@@ -156,7 +167,7 @@ A node allocates 54 KB a plan, of which no site has over 3, and makes four virtu
 ## A plan for slots
 
 The gain comes when no usual call touches a segment. [Parked attempts](brief-visits.md#a-plan-for-parked-attempts) are the object's side. On the thread's side, a *slot* is a `Head` that stays unlisted for seconds, with a stack of such attempts.
-By the counts above that saves only about 60,000 of a plan's 590,000 instructions. The rest of its worth would be the 170 KB of code that leave the batch, so **measure that first**: time a load whose frames all leave, with the switch at `never` and at `always`.
+By the counts above that saves only about 60,000 of a plan's 590,000 instructions. The rest of its worth would be an estimated 170 KB of code that leave the batch, so **measure that first**: time a load whose frames all leave, with the switch at `never` and at `always`.
 
 Listing stays the one conversion. It must then also make the `Outgoing` of each parked call, as `Calls.send` leaves it, or the `Monitors.Wait`. Everything but the following may go on listing the slot. These meet every plan, so each must work on a small interface that a segment and a slot share:
 

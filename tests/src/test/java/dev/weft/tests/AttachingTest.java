@@ -115,11 +115,16 @@ class AttachingTest {
             Weft.scan(Depot.class, _ -> true, Depot::describe)
                     .sorted()
                     .forEach(state -> System.out.println("state " + state));
-            boolean any = Weft.within(
-                    Duration.ofMinutes(10),
-                    () -> IntStream.range(0, 300)
-                            .anyMatch(i -> Depot.of(0, i % DEPOTS).needsNoThread()));
-            System.out.println(any ? WITHOUT_A_THREAD : "each call had a thread");
+            if (args.length > 0) {
+                int probes = Integer.parseInt(args[0]);
+                boolean any = Weft.within(Duration.ofMinutes(10), () -> anyNeedsNoThread(probes));
+                System.out.println(any ? WITHOUT_A_THREAD : "each call had a thread");
+            }
+        }
+
+        private static boolean anyNeedsNoThread(int probes) {
+            return IntStream.range(0, probes)
+                    .anyMatch(i -> Depot.of(0, i % DEPOTS).needsNoThread());
         }
 
         private static String travel(int town) {
@@ -159,9 +164,13 @@ class AttachingTest {
         ClusterSpec spec = ClusterSpec.of(3, List.of(TestApps.of(AttachingTest.class)))
                 .withJvmOptions(List.of("-Dweft.attachThreads=" + attaching));
         try (TestCluster cluster = TestCluster.start("attaching-" + attaching, spec)) {
-            String output = cluster.run(Program.class).awaitSuccess();
+            // On a loaded machine an attempt can seem long, and its method then has threads for many thousands of
+            // calls.
+            boolean isAlways = attaching.equals("always");
+            String output =
+                    cluster.run(Program.class, isAlways ? "300" : "1000000").awaitSuccess();
             assertThat(transcript(output)).isEqualTo(expected);
-            assertThat(output.contains(WITHOUT_A_THREAD)).isEqualTo(!attaching.equals("always"));
+            assertThat(output.contains(WITHOUT_A_THREAD)).isEqualTo(!isAlways);
         }
     }
 }

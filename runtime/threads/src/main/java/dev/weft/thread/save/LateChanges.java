@@ -191,8 +191,8 @@ public final class LateChanges {
             saver.checkAlive();
         }
         Object body = resident.body();
-        byte[] last = resident.state();
-        if (!resident.locks().hasMisledLockers() || body == null || last == null) {
+        byte[] last = resident.locks().hasMisledLockers() ? resident.state() : null; // it may take a copy
+        if (body == null || last == null) {
             return;
         }
         Snapshots.freeze(saver, resident);

@@ -18,6 +18,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Naming monitors in call chains](monitor-names.md)
 - [The depth of woven recursion](recursion.md)
 - [Timers, retries and the test session](timers.md)
+- [Submissions](submissions.md)
 - [Keeping the time limits on cold, busy nodes](time-limits.md)
 - [Pacing the start of threads](admission.md)
 - [An overloaded node that keeps working](overload.md)

@@ -41,6 +41,11 @@ final class Calls {
     }
 
     Set<Node> invoke(Site site, Target target, List<Set<Node>> operands) {
+        if (target.owner().equals("dev/weft/Weft") && target.name().equals("submit")) {
+            // The task is saved, so it runs on a copy, as another object's method does.
+            run.rules.send(site, operands.get(1));
+            return invokeUnfollowed(site, target, List.of(operands.getFirst(), heap.values));
+        }
         if (target.isStatic() || target.isConstructor()) {
             Method method =
                     isFollowed(target.owner()) ? program.find(target.owner(), target.name(), target.type()) : null;

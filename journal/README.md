@@ -100,6 +100,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Compiling on few cores](compiling.md)
 - [Rehearsing a crash](rehearsal.md)
 - [Getting through a node's kill at peak load](surviving-a-kill.md)
+- [Moving objects with their threads](moving.md)
 - [Runs on real machines](scale.md)
 
 ## Tools

@@ -57,7 +57,6 @@ class BusyDrainTest {
     }
 
     @Test
-    @KnownBug(value = "drains-gate", failsWith = "the failure of a short call")
     void anObjectWithALongQueueMovesAndFailsNobody() throws Exception {
         Dock dock = Weft.get(Dock.class, "hot");
         String node = dock.work(0);

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 /** Objects leave a node that is drained while threads are in them, and those go on as if nothing had happened. */
 @OnCluster
 class MovingTest {
-    private static final String DRAINED = "node-1";
+    static final String DRAINED = "node-1";
 
     static class Placed {
         String node() {
@@ -188,20 +188,20 @@ class MovingTest {
         }
     }
 
-    private static <T extends Placed> T where(Class<T> type, boolean onDrained) {
+    static <T extends Placed> T where(Class<T> type, boolean onDrained) {
         return Stream.generate(() -> Weft.get(type, UUID.randomUUID().toString()))
                 .filter(object -> object.node().equals(DRAINED) == onDrained)
                 .findFirst()
                 .orElseThrow();
     }
 
-    private static void until(BooleanSupplier condition) throws InterruptedException {
+    static void until(BooleanSupplier condition) throws InterruptedException {
         for (long start = System.nanoTime(); !condition.getAsBoolean(); Thread.sleep(10)) {
             assertThat(since(start)).isLessThan(Promises.EVENTUALLY);
         }
     }
 
-    private static <T> LogicalThread<T> waitingAt(Gate gate, Callable<T> task) throws InterruptedException {
+    static <T> LogicalThread<T> waitingAt(Gate gate, Callable<T> task) throws InterruptedException {
         int before = gate.waiting();
         LogicalThread<T> thread = Weft.start(task);
         until(() -> gate.waiting() > before);

@@ -90,6 +90,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Exceptions without a walk of the stack](paths.md)
 - [Single operations: what was slow, and why](operations.md)
 - [One carrier, and helpers only when the application needs them](scheduler.md)
+- [Ranking code that computes](ranking.md)
 - [When the loop reads, writes and sleeps](rhythm.md)
 - [A batch begins with cold caches](cold-batches.md)
 - [Trimming a plan by its profile](trims.md)

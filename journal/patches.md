@@ -32,11 +32,11 @@ Three nodes and a client with 32 callers, all on three cores of a busy guest. On
 | a change of one entry | 12,200 | 15,100 |
 | one element added to a queue, and one taken | 14,300 | 14,700 |
 
-The small object ran first, while the nodes were still compiling, so ratios above one mean nothing.
+[The figures](../docs/performance.md#large-objects-hot-keys-and-solvers) have other shapes. The small object ran first, while the nodes were still compiling, so ratios above one mean nothing.
 
 ## What failed, and wrong guesses
 
-- **The first version made 726 changes a second.** One test of `state() != null` on a release's path joined the patches into a new array of 11 MB. The hot paths now ask `hasState()`.
+- **The first version made 726 changes a second.** One test of `state() != null` on a release's path joined the patches into a new array of 11 MB. The hot paths now ask `hasState()`. A second such call halved the rate of transactions: 221 and 248 a second, against 494 without it and 478 with 10 entries. No test would notice a third.
 - **Transactions got no patches at first,** since a saver counts as being inside a load. And any general undoing ended them for good, by leaving the object an empty record of private locks.
 - **Transactions that were all undone never got shadows:** one a second, against 800 with 10 entries. Their whole save was of the state that was then thrown away. The general undoing now ends with one.
 - **A collector that fills a list of the state lost its store** if its stream had waited. The report was to be renewed at the release, but the frame has ended by then. It is renewed when `wait` returns. `LargeObjectsTest` found this.

@@ -12,6 +12,13 @@ Then `cluster roll` ran with a deadline of 20 s. One run each; the second has [e
 | 0.6.0 | 108 s | 8,400 | 5,000 | 1,005 ms | 91 ms |
 | now | 51 s | 0 | 0 | 622 ms | 279 ms |
 
+Under `bench peak` with 200,000 objects, three nodes were drained in turn. No plan failed in either run. The times include the command's start.
+
+| plans a second | nodes, cores | a drain took | late interrupts |
+| --- | --- | --- | --- |
+| 1,000 | 5, on 3 | 3.1 to 3.4 s | 0 |
+| 4,000 | 6, on 8 that other work had overloaded | 7.8 to 10.4 s, the last part for the copies | 32 of 20,175 |
+
 Without edits, only a thread whose innermost frame was its only one on the node survived a roll: 20 of 40 in `FleetRollTest`.
 
 ## Choices

@@ -23,6 +23,7 @@ final class Proof {
     final Constants constants = new Constants(this);
 
     private final String home;
+    private final boolean findsAllReasons;
     private int steps;
 
     /** The methods that are proved for a caller that holds no monitor. */
@@ -31,7 +32,8 @@ final class Proof {
     /** The first that has been found for each line. */
     private final Map<Line, String> reasons = new HashMap<>();
 
-    Proof(Program program, String shared) {
+    Proof(Program program, String shared, boolean findsAllReasons) {
+        this.findsAllReasons = findsAllReasons;
         this.program = program;
         this.shared = shared;
         classes = new DataClasses(program);
@@ -52,9 +54,9 @@ final class Proof {
         return second < 0 ? folder : folder.substring(0, second + 1);
     }
 
-    /** False once the proof has taken too many steps. */
+    /** False once the proof has taken too many steps, or has failed and need not say all the ways. */
     boolean spend() {
-        return ++steps <= MOST_STEPS;
+        return ++steps <= MOST_STEPS && (findsAllReasons || reasons.isEmpty());
     }
 
     boolean isAuthors(String type) {

@@ -52,13 +52,18 @@ public final class Proofs {
 
     private Verdict verdictOf(String name) {
         if (!program().is(name, ClassFile.ACC_ABSTRACT)) {
-            return admissions(name).verdict;
+            return explained(name);
         }
         List<Reason> reasons = program().classesOf(name).stream()
-                .flatMap(subclass -> admissions(subclass).verdict.reasons().stream())
+                .flatMap(subclass -> explained(subclass).reasons().stream())
                 .distinct()
                 .toList();
         return new Verdict(Names.dotted(name), reasons);
+    }
+
+    /** Only a report needs every reason. Calls wait for the other proofs, so those end at their first. */
+    private Verdict explained(String name) {
+        return new Proof(program(), name, true).complete();
     }
 
     public Plainness of(String name) {
@@ -87,7 +92,7 @@ public final class Proofs {
 
         Admissions(String shared) {
             this.shared = shared;
-            proof = new Proof(program(), shared);
+            proof = new Proof(program(), shared, false);
             verdict = proof.complete();
         }
 
@@ -165,7 +170,7 @@ public final class Proofs {
         }
 
         private boolean holdsWith(Consumer<Proof> addition) {
-            Proof next = new Proof(program(), shared);
+            Proof next = new Proof(program(), shared, false);
             additions.forEach(earlier -> earlier.accept(next));
             addition.accept(next);
             if (!next.complete().isPlain()) {

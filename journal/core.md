@@ -139,9 +139,18 @@ Instructions by `bin/steps`, as rounded medians of 1 to 85 pieces, in one run be
 | b8b37ac7, with `weft.attachThreads=always` | 555, 512 | 54, 31 | 6, 4 |
 | b8b37ac7 | 565, 518 | 55, 32 | 0, 0 |
 
-The fall from the first round to the second is the machine's. So cold code holds no interrupt up, as it did in the earlier tier, but attempts have not paid for the lines that they add.
+The fall from the first round to the second is the machine's. Attempts have not paid for the lines that they add.
 
-With 8 nodes on 6 cores, 600,000 objects and a kill, one run had a p99 of 46 ms at 627 µs, and missed only by two interrupts of 206 and 212 ms. Another, with tracing and on a busier machine, had 77 ms, and 17 late interrupts while warming up.
+The same commit then ran `bench peak --rate 7700 --kill-node --objects 600000 --seconds 30` once each way, on 6 cores of that guest at a calmer time. Both were in time, but for their warm-ups.
+
+| `weft.attachThreads` | CPU | p50, p99, ms | slowest interrupt in the window, ms | late interrupts while warming up |
+| --- | --- | --- | --- | --- |
+| `always` | 627 | 18, 32 | 146 | 1 |
+| `never` | 626 | 19, 37 | 131 | 8 |
+
+So what has brought 6 cores within reach is not the attempts. Whether they make more interrupts late from cold **is not settled**: they had fewer on 3 cores, and more here and in the starved rounds below.
+
+An earlier such run had a p99 of 46 ms at 627 µs, and missed only by two interrupts of 206 and 212 ms. Another, with tracing and on a busier machine, had 77 ms, and 17 late interrupts while warming up.
 Three clusters side by side on an idle guest had 184 and 527 ms on 6 cores, at 691 µs. Five more such rounds were starved by their host, and there too `always` did as many plans as `never`.
 
 ### The options

@@ -19,7 +19,7 @@ Four nodes and a client share 8 cores, with 1,000 short plans a second. One node
 | | goal | found |
 | --- | --- | --- |
 | `weft drain`, of which the tool's start takes 1 s | under 5 s | 5.4, 6.0 and 8.4 s. With 100 holders it takes 2.1 s |
-| threads that fail | none | none in those three runs; see below for others |
+| threads that fail | none | none in those three runs. Four more, three of them on a full machine, each waited out the deadline for one or two frames that had not unwound; see below |
 | others' p99 in the first second | twice the usual 5 to 11 ms | 250 to 510 ms in three runs. With 100 holders it is 116 ms |
 | others' p99 from the third second on | the same | 13 to 20 ms |
 | a roll of four nodes, with 5,000 long waiters and 3,000 live plans | no thread fails | none, in one run of 41 s |

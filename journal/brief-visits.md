@@ -27,7 +27,21 @@ Instructions by `bin/steps`, from one run each, as means of 8 to 25 visits. The 
 | distinct code in the visit, KB | | 110 | |
 
 Only the goal for collections was met, and barely: the median was 36,800, and the 70,000 is from [an earlier count](core.md#lists-and-maps). No method is left that takes over 650 by itself, and a real call costs about 90, so trimming has little more to give.
-Of the calls to facilities that came from another node, nearly all are now kept.
+At 8b18a272, 23 of 25 calls that came to a facility from another node were kept, and the visit took 28,500.
+
+## Time
+
+`bench peak --rate 7700 --kill-node --seconds 30` ran three times for each commit, in turn, on an idle 32-vCPU AMD EPYC guest. The flat stops and those with collections ran side by side, on 6 cores each.
+The later commit also has the thread's side, and every other change between the two. No run had a violation, and none held.
+
+| stops | commit | p50, ms | p99, ms | µs a plan |
+| --- | --- | --- | --- | --- |
+| flat | cb01eca6 | 36, 36, 25 | 109, 78, 60 | 713, 707, 668 |
+| | 8b18a272 | 26, 32, 25 | 62, 63, 51 | 675, 698, 679 |
+| with collections | cb01eca6 | 40, 46, 31 | 126, 114, 68 | 709, 720, 695 |
+| | 8b18a272 | 28, 34, 25 | 56, 76, 52 | 684, 704, 683 |
+
+**CPU a plan fell by 4%, which is within the earlier commit's own range.** The pacer fills the cores, so a gain shows sooner as latency: the p99 was lower in each pair of runs. Fewer cores were not tried.
 
 ## The steps
 

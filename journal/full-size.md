@@ -176,3 +176,8 @@ A plan took 22 ms of the machines' CPU, and 53 packets. The leader sent 0.1 to 1
 
 **The last were last because hosts withheld their cores.** Four nodes on two such machines were evicted as frozen for most of the time, and joined again 2 s later on the same machines. So that cured nothing, and failed a thousand plans.
 Four more were evicted because they woke from the common stop a second after the others. `weft prepare` took over two minutes on five machines.
+
+## 400 nodes with a lobby
+
+The questions: does the main job now run through six faults with no running node evicted, and no machine collapsing? Is p50 a quarter lower with frames that travel, in sound runs on the same machines?
+And can the machines be rolled under the peak in 10 minutes, with no failed plan?

@@ -81,14 +81,10 @@ final class Aliases {
             } else if (HAS_TRANSIENTS.get(object.getClass())) {
                 throw new Unmovable(
                         frame, "a variable has a " + object.getClass().getName() + ", with transient fields");
-            } else if (other != null && !isAsGoodAsItsCopy(object)) {
+            } else if (other != null && !Immutables.isImmutable(object)) {
                 meet(frame, object, other);
             }
         }
-    }
-
-    private boolean isAsGoodAsItsCopy(Object object) {
-        return Lookalikes.isAsGoodAsItsCopy(object, body.getClass(), values);
     }
 
     /** @param other the frame that has the object too, or null for the state */
@@ -96,7 +92,7 @@ final class Aliases {
         for (Frame one : other == null ? Set.of(frame) : Set.of(frame, other)) {
             if (waits.test(one)) {
                 sharing.add(one);
-            } else if (!isAsGoodAsItsCopy(object)) {
+            } else if (!Immutables.isImmutable(object)) {
                 throw new Unmovable(
                         one,
                         "it calls another object while a variable has a "

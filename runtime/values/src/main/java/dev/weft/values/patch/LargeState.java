@@ -122,8 +122,8 @@ public final class LargeState {
             return false;
         }
         try {
-            if (mayChange && !current.tryToTakeBack()) {
-                return false;
+            if (mayChange) {
+                current.takeBack();
             }
             PatchWriter rest = current.prepare();
             if (rest.isEmpty()) {

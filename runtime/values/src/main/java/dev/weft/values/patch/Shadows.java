@@ -90,6 +90,9 @@ public final class Shadows {
         }
         Places places = call.change() == Change.UNKNOWN && call.receiver() == target ? null : placesOf(shadow);
         shadow.isWhole |= places == null || !places.note(call);
+        if (target instanceof Throwable) {
+            touchInner(shadow);
+        }
     }
 
     /** Before the array's elements in that range are changed. */
@@ -168,9 +171,6 @@ public final class Shadows {
             shadow.isTouched = true;
             touched.add(shadow);
             keys.changing(shadow);
-            if (shadow.value instanceof Throwable) {
-                touchInner(shadow); // any later report of one that is looked at whole is passed over
-            }
         }
     }
 
@@ -241,14 +241,13 @@ public final class Shadows {
         recency.touchReordered();
     }
 
-    /** Tries to put all that has been touched back as it is stored. False if that has surely failed. */
-    boolean tryToTakeBack() {
+    /** Tries to put all that has been touched back as it is stored. */
+    void takeBack() {
         catchUp();
-        if (isLost) {
-            return false;
+        if (!isLost) {
+            touchUnreported();
+            TakingBack.of(this, List.copyOf(touched));
         }
-        touchUnreported();
-        return TakingBack.tryAll(this, List.copyOf(touched));
     }
 
     /** Its objects and types take their numbers after the stored ones. */

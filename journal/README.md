@@ -122,7 +122,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Checking from outside](checking-from-outside.md)
 - [An independent check of stored data and operations](checking-stored-data.md)
 - [Stricter judges](stricter-judges.md)
-- [Tests that changed with leases, links, travel and log format 4](changed-tests.md)
+- [Tests and judges that have changed since 0.6.0](changed-tests.md)
 - [How `weft check` learns where an object was](whereabouts.md)
 
 ## Bugs and attempts

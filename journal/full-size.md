@@ -181,3 +181,82 @@ Four more were evicted because they woke from the common stop a second after the
 
 The questions: does the main job now run through six faults with no running node evicted, and no machine collapsing? Is p50 a quarter lower with frames that travel, in sound runs on the same machines?
 And can the machines be rolled under the peak in 10 minutes, with no failed plan?
+
+### Six faults
+
+The build was 6436b6ea. [The manual](../docs/scale.md) has the run's figures. Only the nodes that a fault hit were evicted, and no machine collapsed. The roll was not run.
+
+| a plan | typical, ms | slowest 1% | machines' CPU, ms | packets |
+| --- | --- | --- | --- | --- |
+| **the limit:** `travel` | 22 (22 to 25) | 93 (89 to 160) | 9.1 | 34 |
+| the floor, `overlap` | 39 (32 to 48) | 189 (180 to 253) | 10.3 | 46 |
+| Weft, 40 quiet seconds | **39** | **200** | 12.0 | 38 |
+
+| phase, s | half of the machines | 90% | the last |
+| --- | --- | --- | --- |
+| joining a new cluster | 13 | 15 | 21 |
+| the same for 960 nodes, below | 17 | 21 | 30 |
+
+| of a machine's 2 cores, in 40 quiet seconds | 400 nodes: median | 90% | the most | 960 nodes: median | 90% | the most |
+| --- | --- | --- | --- | --- | --- | --- |
+| computing: the carriers' own code | 0.23 | 0.28 | 0.34 | 0.18 | 0.23 | 0.30 |
+| computing: the collector and the compiler | 0.03 | | | 0.12 | | |
+| sending: the tunnel and its kernel threads | 0.49 | 0.56 | 0.64 | 0.37 | 0.44 | 0.65 |
+| sending: the carriers in the kernel | 0.08 | 0.10 | 0.11 | 0.06 | 0.08 | 0.10 |
+| disk: the log's threads in the kernel, and idle with a disk busy | 0.11 | | | 0.07 | | |
+| withheld by the host | 0.15 | 0.46 | 0.97 | 0.17 | 0.63 | 1.31 |
+| idle, waiting for messages | 0.84 | 1.00 | 1.23 | 0.93 | 1.25 | 1.37 |
+| *beside those:* carriers that are ready, and wait for a core | 0.35 | 0.68 | 1.60 | 0.24 | 0.65 | 1.54 |
+
+**The last were last because hosts withheld their cores.** The five whose carriers waited most had 0.74 to 0.97 cores withheld, and about the median's packets.
+Seven times the p99 of 5 s rose above 1 s, for up to 20 s. Some of those were long after a fault, and we did not find which machine caused them.
+
+### With and without frames that travel, in sound runs
+
+Two clusters stood on those machines, and took the load in turn: 420,000 objects, 20 s of warm-up and 25 s timed. The second was the same build but for one line, which keeps every frame at home.
+Every counter was right, and no plan failed.
+
+| round | frames travel: p50, p99 in ms | frames stay | p50 is lower by |
+| --- | --- | --- | --- |
+| 1 | 36, 244 | 75, 831 | 52% |
+| 2 | 45, 264 | 69, 600 | 35% |
+| 3 | 47, 351 | 62, 301 | 23% |
+
+The medians differ by 35%. The gap narrowed from round to round, and the first cluster had been under load for eight minutes before, the second for 90 s. So the last round is the fairest, and it is just short of a quarter.
+In those first 90 s the second cluster fell behind, with a p99 of 17 s, and then caught up with no failure.
+
+### 960 nodes again
+
+The build was 3aa2c3f6, on another set of machines. It evicts as frozen only a process that freezes whole, and counts silence anew after a common stop. Only the eight nodes that a fault hit were evicted.
+The floor with `overlap` had a p50 of 58 ms (52 to 58) and a p99 of 325 (246 to 331).
+
+| from second | | plans a second | typical, ms | slowest 1% | plans that failed |
+| --- | --- | --- | --- | --- | --- |
+| 0 | no fault | 7,680 to 7,760 | 58 to 70 | 260 to 520 | 0 |
+| 40 | a machine falls silent | 7,610 to 7,710 | 61 to 66 | 250 to 770 | 900 |
+| 75 | four kills, 8 s apart | 7,680 to 7,760 | 59 to 70 | 260 to 630 | 240 |
+| 130 | the leader's kill | 7,680 to 7,790 | 57 to 62 | 260 to 310 | 0 |
+| 160 | all controllers pause for 5 s | 7,300 to 8,070 | 1,270, then 109, then 60 | over 2,000 for 20 s | 59 |
+| 190 | every node stops for 7 s | none; full by second 210 | 74 by then | over 1,700 until second 225 | 56,907 |
+
+The optimising compilers still took 3.7 ms a plan after two minutes of load, since each node runs each method so seldom.
+
+## One machine, after calls that need no thread
+
+`bench peak --rate 7700 --kill-node --seconds 30` ran on 6 cores of an idle guest, in turn with 0.6.0; [the manual](../docs/performance.md) has the rows. CPU a plan is 683 to 700 µs, for 696 to 714, and the limit is 150 to 205.
+Below are two profiles of three of eight nodes on 6 cores of a busy guest, with 400,000 objects and no kill, scaled to the same total. Rows outside the nodes' carriers are the threads' own times.
+
+| µs a plan | cb01eca6 | with attempts |
+| --- | --- | --- |
+| calls that have a segment, and their resumptions | 214 | 153 |
+| attempts | | 49 |
+| the loop's turn | 219 | 223 |
+| *of that,* sockets and sleeping, in the kernel | 85 | 88 |
+| *of that,* reading what has arrived | 85 | 84 |
+| the logs' threads | 40 | 39 |
+| the collector and the compilers | 33 | 38 |
+| clients; controllers | 78; 16 | 72; 16 |
+| all processes | 625 | about 620 |
+
+**Why 42% fewer instructions in a visit gained so little.** A node's batch holds about two plans' messages, and begins with cold caches. So much of its time is paid once for each line of code that it touches.
+A second path beside the ordinary one adds lines, and the distinct code of 20 heads stayed at about 500 KB. We expect a gain only when no usual call touches segments, threads and resident objects at all. That is an inference, since the guests have no hardware counters.

@@ -49,6 +49,21 @@ On a guest whose other cores were busy, with frames that leave with their calls.
 
 With a silent node among those 120,000 with handlers, and a seventh of a core for each client, one client was evicted because its loop was stuck for 3 s.
 
+## Measured again, with the lobby and calls that need no thread
+
+The build was b10f86dc, but for the runs marked *earlier*. A *crowded* run shared its cores with the test suite.
+
+| case | runs | result |
+| --- | --- | --- |
+| one kill among 240,000 waiters; 8 cores | 3 | an outage of at most 1 s, and nobody else evicted. The last of 47,000 errors came after 1.3 and 1.6 s, and after 6.0 in an earlier, crowded run |
+| the same among 120,000 with a `finally` in six frames | 2 | **service is back after 7.1 s,** and after 8.7 in an earlier run with a profiler. The last errors take 6.0 and 7.2 s |
+| one kill among 180,000 waiters of one origin | 1 | 35,448 errors in 1.5 s |
+| 100,000 of 1,000,000 are cancelled, three times in a row | 3 | nobody evicted. Other plans' p99 in the worst half second was **268 to 328 ms** the first time, 68 to 88 the second and 63 to 73 the third. So that is mostly cold code |
+| a node falls silent under `peak` at 4,000 a second; 5 nodes on 6 cores | 4 | no late error. The slowest took 3.8 s, and 4.6 to 4.9 in three earlier, crowded runs, each of which had one interrupt of up to 221 ms |
+| a roll of 5 nodes under 30,000 waiters, on 2 cores | 3 | 77 s each, no healthy member evicted, and every plan booked. Each time 67 needed a retry |
+
+The profile of the case with handlers is still flat. To wait only for threads that held a monitor on the lost node would not do: a head that was lost there may have taken one since its last report.
+
 ## One slow machine among 100
 
 On 400 nodes, one machine with a hot key and no idle time fell seconds behind. Origins gave its calls up, and its nodes listed up to 3,465 threads each as stuck, with no fence open. The lists cost the leader 13 to 26 MB/s.

@@ -11,7 +11,7 @@ Each figure is of one run, on a guest whose other cores were busy.
 | 0.6.0 | 0; the node and the client were evicted | 0 for 6 s | 49,000 |
 | cb01eca6 | 150 to 700 | 300 to 750, with 110,000 waiting | 0 |
 | a lobby, first in first out | 37, and then only new calls got through | 0 to 1,500 | 42,000 |
-| **with all below** | **1,050 to 1,250** | **2,900 to 3,500**, with 87,000 waiting | 0 |
+| **with all below, before calls needed no thread** | **1,050 to 1,250** | **2,900 to 3,500**, with 87,000 waiting | 0 |
 
 So it was no regression. The last run had its heap touched in advance. Without that it did 300 to 2,600, and then 1,100 to 3,000: this guest takes about 8 ms for each megabyte that is touched for the first time.
 In the second row the plans shared 7,500 shipments, so most of the backlog stood at those.
@@ -40,7 +40,7 @@ Calls that need no thread came later. They are so cheap that an excess call, whi
 | on a tenth of a core, which can do about 4,000 a second | done a second |
 | --- | --- |
 | offered 5,500 to 6,000 | 10 to 1,600. In one run of five its loop had such gaps that its shards seem to have gone elsewhere, after 12 s |
-| then 2,500, with 50,000 waiting | 400 to 3,300 in three runs, and **none caught up** within 45 s |
+| then 2,500, with 50,000 waiting | 400 to 3,300 in three runs, and **none caught up** in 36 to 45 s |
 
 The second row's profile has no work that grows with the backlog: timers take under 3%. But half the calls' time goes to those with a segment, and a cycle of the collector lasts 25 s, since a crowded node ranks it low.
 A line of under 128 calls now never goes to the backlog, so that a slow turn alone does not send them there. The runs were too noisy to show what that gains.
@@ -49,7 +49,7 @@ A line of under 128 calls now never goes to the backlog, so that a slow turn alo
 
 ## Not built
 
-- **Holding calls at their senders.** Each call of the excess still costs its node an arrival and a report. Only this would end that. Origins hold back started threads once their windows are full, but not ordinary ones.
+- **Holding calls at their senders.** Each call of the excess still costs its node an arrival and a report. Only holding it elsewhere would end that. Origins hold back started threads once their windows are full, but not ordinary ones.
 - **Counting a hot object's backlog as idle,** so that the origin's other threads start freely. A burst at one object would then be refused in mid-chain, where today its starter only waits.
 - **Moving shards off a machine that is merely slow.** Only one whose loop has gaps of half a second gives them up.
 

@@ -12,7 +12,7 @@ The way out was a timer's state machine, of 39 statements against 17.
 | The same, with a key for each step | 8, with the deletions | One growing value instead costs the square of the steps. A tail of 2 KB that spills into pages has neither fault |
 
 Since no thread goes along, a request can be sent again to the next primary. So a step's result is not lost in a failover, and an attempt needs no lease but its own node's.
-The first build did 27,500 submissions a second on 8 cores against a goal of 5,000, so nothing was tuned. Temporal's development server did 41 on 3 cores, where Weft did 9,600. Its SQLite is no store for production, and no other was tried.
+The first build did 27,500 submissions a second on 8 cores against a goal of 5,000, so nothing was tuned. Two later runs gave 24,400 and 16,300; why the last was slower is not known. Temporal's development server did 35 there, and 41 on 3 cores, where Weft did 9,600. Its SQLite is no store for production, and no other was tried.
 
 ## Who knows that an attempt is over
 

@@ -34,6 +34,7 @@ Only a callback that has reached outside its object or given out a task can have
 
 **Wrong guesses.** A claim seemed to show that a state had taken the copy in. A collector attaches it unseen, so the borrower first walks its state if that may have happened.
 Inner objects seemed to be callbacks, which have a guard of their own. But a part may be of an inner class too.
+A lender with only values of its own gave no address, and so its loans were not settled. But it can store such a value after the callback (`norOneToAValueThatBecomesAPartAfterTheCallback`).
 
 **Cost.** One more round trip for each call of the lender, and a walk of its state. 200 such calls on 2,000 parts took 84 to 198 ms, where 0.6.0 took 42 to 72. One call with 2,000 callbacks took 71 to 226, against 53 to 89.
 Those are the last three of six loops, in three runs each, with three nodes on eight cores of a busy machine.

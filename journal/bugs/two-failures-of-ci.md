@@ -6,4 +6,4 @@ Neither failure has been traced to them, so both may happen without them.
 | test | what happened | what is known |
 | --- | --- | --- |
 | `PausesUnderLoadTest.pauses` | A forked child was cancelled 135 ms before its parent's deadline | The parent was an ordinary thread in `Limits.forkWithin`. It began in the very millisecond in which its client woke from a pause, and the client learned of its eviction 8 ms later. The child's signal was there when it arrived. So a fork across a rejoin may be taken for an orphan. That would be a wrong answer, and no fault of the judge |
-| `MemoryTest.aSmallResultDoesNotWaitForAnEndlessStreamOfLargeArguments` | A node ran out of heap in `Scratch.finish`, while 48 threads streamed large arguments | The class alone passed four runs of four on each commit. Suspects are the lobby, which holds calls, and `KeptArguments`, which the patch applies to more calls |
+| `MemoryTest.aSmallResultDoesNotWaitForAnEndlessStreamOfLargeArguments` | A node ran out of heap in `Scratch.finish`, while 48 threads streamed large arguments | The class alone passed five runs of five on each commit. Suspects are the lobby, which holds calls, and `KeptArguments`, which the patch applies to more calls |

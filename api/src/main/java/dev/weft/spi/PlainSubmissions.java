@@ -3,6 +3,7 @@ package dev.weft.spi;
 import dev.weft.Action;
 import dev.weft.LogicalThread;
 import dev.weft.Shared;
+import java.lang.reflect.Modifier;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -127,6 +128,18 @@ final class PlainSubmissions {
     private static boolean isInSharedCall() {
         return STACK.walk(
                 frames -> frames.anyMatch(frame -> frame.getDeclaringClass().isAnnotationPresent(Shared.class)
-                        && !frame.getMethodName().startsWith("lambda$")));
+                        && !frame.getMethodName().startsWith("lambda$")
+                        && !isStatic(frame)));
+    }
+
+    private static boolean isStatic(StackWalker.StackFrame frame) {
+        try {
+            Class<?>[] parameters = frame.getMethodType().parameterArray();
+            return Modifier.isStatic(frame.getDeclaringClass()
+                    .getDeclaredMethod(frame.getMethodName(), parameters)
+                    .getModifiers());
+        } catch (NoSuchMethodException _) {
+            return false; // a constructor or an initialiser
+        }
     }
 }

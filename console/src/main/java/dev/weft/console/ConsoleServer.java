@@ -223,7 +223,8 @@ public final class ConsoleServer implements AutoCloseable {
     }
 
     private static Response logged(Intervention intervention) {
-        LOG.info("On request: {}", intervention.message());
+        // A submission's ID is a user's text, which must not pass for lines of the log.
+        LOG.info("On request: {}", intervention.message().replaceAll("\\p{Cc}", "?"));
         return Response.json(intervention.done() ? 200 : 202, intervention);
     }
 

@@ -45,6 +45,23 @@ class CallbackCopiesTest {
         private final List<Booking> waiting = new ArrayList<>();
         private final AtomicInteger visits = new AtomicInteger();
         private final List<Runnable> listeners = new ArrayList<>();
+        private Booking latest;
+
+        synchronized void book(Consumer<Booking> filler) {
+            Booking made = new Booking();
+            filler.accept(made);
+            waiting.add(made);
+        }
+
+        void bookAsTheLatest(Consumer<Booking> filler) {
+            Booking made = new Booking();
+            latest = made;
+            filler.accept(made);
+        }
+
+        String latestCarrier() {
+            return latest.carrier;
+        }
 
         synchronized void withBooking(Consumer<Booking> action) {
             action.accept(booking);
@@ -215,6 +232,25 @@ class CallbackCopiesTest {
                 return "refused";
             }
             return way.equals("in a loop") ? dock.lastCarrier() : leftOver.carrier;
+        }
+
+        String signWhatTheDockHasBookedSince(Dock dock) {
+            dock.book(booking -> leftOver = calls == 0 ? booking : null);
+            try {
+                leftOver.carrier = name();
+            } catch (RefusedError e) {
+                return "refused";
+            }
+            return dock.lastCarrier();
+        }
+
+        String signTheLatestAndAsk(Dock dock) {
+            String[] seen = {""};
+            dock.bookAsTheLatest(booking -> {
+                booking.carrier = name();
+                seen[0] = dock.latestCarrier();
+            });
+            return seen[0];
         }
 
         String signByALateTask(Dock dock) {
@@ -574,6 +610,18 @@ class CallbackCopiesTest {
         assertThat(carrier().signALeftover(dock(), "in a loop"))
                 .as("the dock's booking")
                 .isIn("Kestrel", "refused");
+    }
+
+    @Test
+    void norOneToAValueThatBecomesAPartAfterTheCallback() {
+        assertThat(carrier().signWhatTheDockHasBookedSince(dock()))
+                .as("the dock's booking")
+                .isIn("Kestrel", "refused");
+    }
+
+    @Test
+    void aChangeToAValueThatWasJustAssignedIsStoredBeforeTheNextCall() {
+        assertThat(carrier().signTheLatestAndAsk(dock())).isEqualTo("Kestrel");
     }
 
     @Test

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -181,6 +182,99 @@ class LargeObjectsTest {
         }
     }
 
+    record Link(Lane lane) {}
+
+    record Route(List<String> stops) {}
+
+    static final class Delay extends Exception {
+        private static final long serialVersionUID = 1L;
+        int minutes;
+    }
+
+    @Shared
+    static class Truck implements Comparable<Truck> {
+        private int number;
+        private int comparisons;
+
+        synchronized void setNumber(int to) {
+            number = to;
+        }
+
+        synchronized int number() {
+            return number;
+        }
+
+        synchronized int comparisons() {
+            return comparisons;
+        }
+
+        @Override
+        public synchronized int compareTo(Truck other) {
+            comparisons++;
+            return Integer.compare(number, other.number());
+        }
+    }
+
+    /** Its keys are taken out, changed and put in again. Each then has its old place in the order, and another hash. */
+    @Shared
+    static class Network {
+        private final long[] loads = new long[SIZE];
+        private final Map<Link, String> lanes = new HashMap<>();
+        private final Map<Route, String> routes = new HashMap<>();
+        private final TreeSet<Truck> trucks = new TreeSet<>();
+        private final Delay delay = new Delay();
+
+        Network() {
+            for (int i = 0; i < 100; i++) {
+                lanes.put(new Link(new Lane(2 * i)), "lane " + i);
+            }
+            routes.put(new Route(new ArrayList<>(List.of("Kiel"))), "north");
+        }
+
+        synchronized void load() {
+            loads[0]++;
+        }
+
+        synchronized void renumberLane() {
+            Link link = lanes.keySet().iterator().next();
+            String name = lanes.remove(link);
+            link.lane().number++;
+            lanes.put(link, name);
+        }
+
+        synchronized void extendRoute() {
+            Route route = routes.keySet().iterator().next();
+            String name = routes.remove(route);
+            route.stops().add("Oslo");
+            routes.put(route, name);
+        }
+
+        synchronized String names() {
+            return lanes.get(new Link(new Lane(0))) + ", " + routes.get(new Route(List.of("Kiel")));
+        }
+
+        synchronized void delay() {
+            delay.minutes++;
+            delay.addSuppressed(new IllegalStateException("fog"));
+        }
+
+        synchronized int reasonsOfDelay() {
+            return delay.getSuppressed().length;
+        }
+
+        synchronized void add(Truck truck) {
+            trucks.add(truck);
+        }
+
+        synchronized void sendFirstTruck() {
+            trucks.pollFirst();
+        }
+
+        synchronized List<Truck> trucks() {
+            return List.copyOf(trucks);
+        }
+    }
+
     private final Data twin = new Data();
 
     /** The second save gives it its shadows. */
@@ -293,5 +387,49 @@ class LargeObjectsTest {
         assertThat(tariff.digest()).isEqualTo(twin.digest());
         change(tariff, 4);
         assertStored("merged");
+    }
+
+    private static void changeAndUndo(Network network, Runnable change) {
+        network.load();
+        network.load();
+        assertThatThrownBy(() -> Weft.atomically(() -> {
+                    change.run();
+                    throw new IllegalStateException("changed its mind");
+                }))
+                .hasMessage("changed its mind");
+    }
+
+    @Test
+    void keysThatAnUndoneHoldHadChangedAreFoundAgain() {
+        Network one = Weft.get(Network.class, "renumbered");
+        changeAndUndo(one, one::renumberLane);
+        Network other = Weft.get(Network.class, "extended");
+        changeAndUndo(other, other::extendRoute);
+        assertThat(List.of(one.names(), other.names())).containsOnly("lane 0, north");
+    }
+
+    @Test
+    void anUndoingCallsNoKeyThatIsShared() {
+        Network network = Weft.get(Network.class, "fleet");
+        List<Truck> trucks = new ArrayList<>();
+        for (int i = 0; i < 70; i++) {
+            trucks.add(Weft.get(Truck.class, "truck " + i));
+            trucks.getLast().setNumber(i);
+            network.add(trucks.getLast());
+        }
+        int before = trucks.stream().mapToInt(Truck::comparisons).sum();
+        changeAndUndo(network, network::sendFirstTruck);
+        assertThat(network.trucks().stream().map(Truck::number)).hasSize(70).isSorted();
+        assertThat(trucks.stream().mapToInt(Truck::comparisons).sum()).isEqualTo(before);
+    }
+
+    @Test
+    void whatAnExceptionSuppressesIsSavedAfterAStoreIntoItsOwnField() {
+        Network network = Weft.get(Network.class, "delayed");
+        for (int i = 0; i < 5; i++) {
+            network.delay();
+        }
+        assertThat(Weft.scan(Network.class, one -> Weft.keyOf(one).equals("delayed"), Network::reasonsOfDelay))
+                .containsExactly(5);
     }
 }

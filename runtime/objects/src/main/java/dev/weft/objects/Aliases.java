@@ -81,10 +81,14 @@ final class Aliases {
             } else if (HAS_TRANSIENTS.get(object.getClass())) {
                 throw new Unmovable(
                         frame, "a variable has a " + object.getClass().getName() + ", with transient fields");
-            } else if (other != null && !Immutables.isImmutable(object)) {
+            } else if (other != null && !isAsGoodAsItsCopy(object)) {
                 meet(frame, object, other);
             }
         }
+    }
+
+    private boolean isAsGoodAsItsCopy(Object object) {
+        return Lookalikes.isAsGoodAsItsCopy(object, body.getClass(), values);
     }
 
     /** @param other the frame that has the object too, or null for the state */
@@ -92,7 +96,7 @@ final class Aliases {
         for (Frame one : other == null ? Set.of(frame) : Set.of(frame, other)) {
             if (waits.test(one)) {
                 sharing.add(one);
-            } else if (!Immutables.isImmutable(object)) {
+            } else if (!isAsGoodAsItsCopy(object)) {
                 throw new Unmovable(
                         one,
                         "it calls another object while a variable has a "

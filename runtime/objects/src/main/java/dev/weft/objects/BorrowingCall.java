@@ -40,6 +40,9 @@ public final class BorrowingCall implements AutoCloseable {
     /** Null if the lender takes no requests. */
     private @Nullable LoanAddress lender;
 
+    /** Whether the end of the lender's call can tell which originals it still has; see {@link KeptArguments}. */
+    private final boolean canBeSettled;
+
     /** Whether the lender has said, since the last fetch, that the thread has come back to it. */
     private boolean isStale;
 
@@ -56,7 +59,9 @@ public final class BorrowingCall implements AutoCloseable {
         this.borrowed = borrowed;
         this.callName = callName;
         In address = borrowed.maybeAddress();
-        this.lender = address == null || frame.segment == null ? null : LoanAddress.read(address);
+        LoanAddress given = address == null || frame.segment == null ? null : LoanAddress.read(address);
+        this.canBeSettled = given != null;
+        this.lender = given != null && given.exchanges() ? given : null;
         INNERMOST.set(this);
     }
 
@@ -84,7 +89,7 @@ public final class BorrowingCall implements AutoCloseable {
     /** The running call's method has ended. Returns what {@link BorrowedValues#findChanges} does. */
     static boolean end() {
         BorrowingCall call = Objects.requireNonNull(INNERMOST.get());
-        if (call.lender != null && (call.frame.isExposed() || call.frame.tasks().gaveTasks())) {
+        if (call.canBeSettled && (call.frame.isExposed() || call.frame.tasks().gaveTasks())) {
             KeptArguments.keep(call.borrowed, call.callName);
         }
         return call.borrowed.findChanges(call.callName);

@@ -4,21 +4,33 @@ import dev.weft.values.bytecode.ClassFiles;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.ShallowCopier;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.ConcurrentModificationException;
+import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.ListIterator;
 import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lets a frame move in the middle of a loop over one of the JDK's collections, whose iterator cannot be copied. */
 final class Cursors {
-    /** @param source a list, or an array of the elements that are left */
+    /** @param source a list or an array. That may have only the elements that are left */
     record Cursor(Object source, int position) {}
 
-    /** Whether a class's code may do more with an iterator than go forward. */
+    private static final ClassDesc ITERATOR = ClassDesc.of(Iterator.class.getName());
+
+    /** Whether a class's code may do more with an iterator than go forward, or pass it to code that does. */
     private static final ClassValue<Boolean> MAY_EDIT = new ClassValue<>() {
         @Override
         protected Boolean computeValue(Class<?> type) {
@@ -27,10 +39,29 @@ final class Cursors {
                     .flatMap(method -> ClassFiles.code(method).stream())
                     .anyMatch(element -> element instanceof InvokeInstruction call
                             && (call.owner().asInternalName().equals("java/util/ListIterator")
+                                    || call.typeSymbol().parameterList().contains(ITERATOR)
                                     || (call.owner().asInternalName().equals("java/util/Iterator")
                                             && call.name().equalsString("remove"))));
         }
     };
+
+    /**
+     * These yield what they had left, unless a change makes them fail. Others need not: a loop over a map's values sees those that are put
+     * meanwhile, and one over an EnumMap even sees new keys.
+     */
+    private static final Set<Class<?>> WITH_A_FIXED_REST = Stream.<Iterator<?>>of(
+                    new HashSet<>().iterator(),
+                    new LinkedHashSet<>().iterator(),
+                    new TreeSet<>().iterator(),
+                    new TreeSet<>().descendingIterator(),
+                    new TreeSet<Integer>().headSet(0).iterator(),
+                    new ArrayDeque<>().iterator(),
+                    new ArrayDeque<>().descendingIterator(),
+                    new PriorityQueue<>().iterator(),
+                    EnumSet.noneOf(Thread.State.class).iterator(),
+                    Set.of(1, 2, 3).iterator())
+            .map(Object::getClass)
+            .collect(Collectors.toUnmodifiableSet());
 
     private Cursors() {}
 
@@ -58,15 +89,15 @@ final class Cursors {
                         ? null
                         : new Cursor(list, list.size() - rest.size());
             }
+            if (field instanceof Object[] array && type.getNestHost() == Arrays.class) {
+                return new Cursor(array, array.length - rest.size());
+            }
         }
-        return MAY_EDIT.get(user) ? null : new Cursor(rest.toArray(), 0);
+        return MAY_EDIT.get(user) || !WITH_A_FIXED_REST.contains(type) ? null : new Cursor(rest.toArray(), 0);
     }
 
     static Iterator<?> iterator(Object source, int position) {
-        if (source instanceof Object[] rest) {
-            return Arrays.asList(rest).iterator();
-        }
-        Iterator<?> iterator = ((List<?>) source).iterator();
+        Iterator<?> iterator = (source instanceof Object[] array ? Arrays.asList(array) : (List<?>) source).iterator();
         for (int i = 0; i < position; i++) {
             if (!iterator.hasNext()) {
                 throw new ConcurrentModificationException("a list has shrunk during a loop over it");

@@ -38,7 +38,7 @@ final class LendingCall implements LentValues.Lender {
     /** The body that the thread calls from, if any. */
     private final @Nullable Identity lender;
 
-    /** Null if the borrower makes no requests. */
+    /** Null if the borrower has been given none. */
     private final @Nullable LoanAddress address;
 
     private @Nullable LendingCall outer;
@@ -74,7 +74,7 @@ final class LendingCall implements LentValues.Lender {
         for (LendingCall call = INNERMOST.get(); call != null; call = call.outer) {
             if (call.lender == body && call.partsAtReentry == null) {
                 call.partsAtReentry = PartPaths.partsAmong(body, call.lent.changeable());
-                if (call.address != null && call.hasParts()) {
+                if (call.address != null && call.address.exchanges() && call.hasParts()) {
                     var _ = call.threads.callExisting(
                             call.target.ref,
                             call.address.request(LoanAddress.REENTERED).toBytes());
@@ -83,21 +83,15 @@ final class LendingCall implements LentValues.Lender {
         }
     }
 
-    /**
-     * The address of the next loan that the thread makes. Null in an object that no call may enter yet, or that no call finds, and if
-     * no other code can see the originals before the call ends.
-     */
+    /** The address of the next loan that the thread makes. Null in an object that no call may enter yet, or that no call finds. */
     static @Nullable LoanAddress maybeNextAddress(Threads threads) {
         Frame frame = threads.frame();
-        if (frame != null
-                && (frame.segment == null
-                        || frame.resident.maker() != null
-                        || frame.isInDeletedBody()
-                        || hasOnlyItsOwnValues(frame))) {
+        if (frame != null && (frame.segment == null || frame.resident.maker() != null || frame.isInDeletedBody())) {
             return null;
         }
         Ref place = frame != null ? frame.ref() : threads.isOutside() ? threads.maybeMember() : null;
-        return place == null ? null : new LoanAddress(place, frame != null, depthAbove(INNERMOST.get()));
+        boolean exchanges = frame == null || !hasOnlyItsOwnValues(frame);
+        return place == null ? null : new LoanAddress(place, frame != null, depthAbove(INNERMOST.get()), exchanges);
     }
 
     /** Whether the call has had no way to get a changeable value from other code, or to give one away. Its arguments are copies. */

@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param place the lender's object, or its member if it is in no object
  * @param depth how many other loans of the thread are under way on that member
+ * @param exchanges false if no other code can see the originals yet. They may still become parts, so the loan is settled as any other
  */
-record LoanAddress(Ref place, boolean isObject, int depth) {
+record LoanAddress(Ref place, boolean isObject, int depth, boolean exchanges) {
     /** The ID of such a request. Its kind follows, then the address, and then any changes. */
     static final long ID = Fingerprints.hash("<loan>");
 
@@ -32,12 +33,12 @@ record LoanAddress(Ref place, boolean isObject, int depth) {
     static final byte SETTLE = 4;
 
     static LoanAddress read(In in) {
-        return new LoanAddress(Ref.read(in), in.bool(), in.count());
+        return new LoanAddress(Ref.read(in), in.bool(), in.count(), in.bool());
     }
 
     void write(Out out) {
         place.write(out);
-        out.bool(isObject).varint(depth);
+        out.bool(isObject).varint(depth).bool(exchanges);
     }
 
     Out request(byte kind) {

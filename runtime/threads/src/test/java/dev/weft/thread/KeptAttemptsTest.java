@@ -75,12 +75,35 @@ class KeptAttemptsTest {
     }
 
     @Test
-    void aReaderThatHasComeAndGoneDoesNoHarm() throws Exception {
+    void aReaderWithoutTheMonitorDoesNoHarm() throws Exception {
+        node.isSynchronized = false;
         BriefVisit visit = runWriting();
         ended(node.call());
 
         assertThat(endingOf(visit)).isEqualTo(Ending.RETURNED);
         assertThat(node.written()).isEqualTo(BY_THE_ATTEMPT);
+    }
+
+    /** A bid that has found the auction open must not count after another holder has found it closed, and named the winner. */
+    @Test
+    void aHoldThatHasChangedNothingLosesIt() throws Exception {
+        BriefVisit visit = runWriting();
+        ended(node.call());
+
+        assertThat(endingOf(visit)).isEqualTo(Ending.NEEDS_THREAD);
+        assertThat(node.written()).isZero();
+    }
+
+    @Test
+    void anotherAttemptsHoldLosesItOnlyIfItWrites() {
+        BriefVisit writer = runWriting();
+        BriefVisit reader = runSetting((byte) 0, _ -> RecordSet.NONE);
+        BriefVisit overtaker = runSetting((byte) 0, _ -> RecordSet.NONE);
+
+        assertThat(endingOf(overtaker)).isEqualTo(Ending.RETURNED);
+        assertThat(endingOf(reader)).isEqualTo(Ending.RETURNED);
+        assertThat(endingOf(writer)).isEqualTo(Ending.NEEDS_THREAD);
+        assertThat(node.written()).isZero();
     }
 
     @Test
@@ -110,6 +133,11 @@ class KeptAttemptsTest {
             return 0;
         };
         BriefVisit visit = runWriting();
+        while (!visit.keepsBody) { // any user at all loses one on a cold object, so this heats it
+            var _ = endingOf(runSetting(BY_A_THREAD, _ -> RecordSet.NONE));
+            var _ = endingOf(runSetting((byte) 0, _ -> RecordSet.NONE));
+            visit = runWriting();
+        }
         Outcome holder = node.call();
         holds.join();
         try {

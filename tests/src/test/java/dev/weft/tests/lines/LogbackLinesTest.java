@@ -52,6 +52,29 @@ class LogbackLinesTest {
                     boolean unwound = false;
                     for (int i = 0; i < 100 && !unwound; i++) unwound = depot.unwinds(Weft.get(Far.class, "" + i));
                     System.out.println("unwound: " + unwound);
+                    Supplied supplied = Weft.get(Supplied.class, "a");
+                    int runs = 0;
+                    for (int i = 0; i < 10; i++) runs = supplied.count();
+                    System.out.println("runs: " + runs + ".");
+                    System.out.println("locked: " + supplied.lock());
+                }
+
+                static class Runs { static int count; }
+                @Shared public static class Supplied {
+                    private static final Logger LOG = LoggerFactory.getLogger("supplied");
+                    private int size = 3;
+
+                    public int count() {
+                        LOG.atInfo().addArgument(() -> ++Runs.count).log("run {}");
+                        return Runs.count;
+                    }
+
+                    public boolean lock() {
+                        LOG.atInfo().addArgument(() -> size()).log("size {}");
+                        return true;
+                    }
+
+                    private synchronized int size() { return size; }
                 }
             }
             """;
@@ -80,7 +103,7 @@ class LogbackLinesTest {
 
         try (TestCluster cluster = TestCluster.start("logback-lines", ClusterSpec.of(2, app));
                 Command client = Command.start(cluster.local().client("client", "App"))) {
-            assertThat(client.awaitSuccess()).contains("unwound: true");
+            assertThat(client.awaitSuccess()).contains("unwound: true", "runs: 10.", "locked: true");
         }
 
         assertThat(Files.readAllLines(log).stream().filter(line -> !line.isBlank()))

@@ -178,6 +178,14 @@ class DurableCallsTest {
     }
 
     @Test
+    void anIdMakesNoLineInTheLog() throws Exception {
+        cluster.run(Waiting.class, "log", "first\nsecond").awaitSuccess();
+        assertThat(web.post("v1/threads/first%0Asecond/cancel").status()).isEqualTo(200);
+        Await.until(() -> web.process().output(), log -> log.contains("second has been cancelled"));
+        assertThat(web.process().output()).contains("first?second has been cancelled");
+    }
+
+    @Test
     void theToolsShowAndTakeTheirIds() throws Exception {
         String odd = "{a}/b c?%";
         cluster.run(Waiting.class, "tools", "to-cancel", "to-interrupt", "to-kill", odd)

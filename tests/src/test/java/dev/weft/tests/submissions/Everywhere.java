@@ -57,6 +57,10 @@ final class Everywhere {
         int step() {
             return Weft.step("inside", () -> 1);
         }
+
+        static int stepInNoObject() {
+            return Weft.step("static", () -> 1);
+        }
     }
 
     static void check() throws Exception {
@@ -145,6 +149,7 @@ final class Everywhere {
                                 Weft.step("around", () -> Weft.within(Duration.ofHours(1), () -> box.add(1)))))
                         .join())
                 .isEqualTo(1);
+        assertThat(Job.submit(Watcher::stepInNoObject).join()).isEqualTo(1);
     }
 
     private static void aHandleWorksFromAnObjectsState() throws Exception {

@@ -113,6 +113,34 @@ class FailingSubmissionsTest {
     }
 
     @Test
+    void anOldDrainThatEachAttemptMeetsAgainIsItsOwnFailure() throws Exception {
+        Box box = Box.fresh();
+        Path held = file();
+        LogicalThread<Object> sleeper = Weft.start(() -> box.call(() -> {
+            note(held, Weft.nodeName());
+            Thread.sleep(Long.MAX_VALUE);
+            return null;
+        }));
+        awaitLines(held, 1);
+        drain(Files.readAllLines(held).getFirst(), 1);
+        assertThatThrownBy(sleeper::join).hasMessageContaining("reached its deadline");
+
+        Path attempts = file();
+        LogicalThread<Object> plan = Job.submit(() -> {
+            note(attempts, "");
+            return sleeper.join();
+        });
+        while (plan.isAlive() && Files.readAllLines(attempts).size() <= 21) {
+            Thread.sleep(100);
+        }
+        plan.cancel();
+        assertThat((Throwable) outcomeOf(plan)).isInstanceOf(ThreadFailedError.class);
+        assertThat(Files.readAllLines(attempts))
+                .as("the first meeting is excused")
+                .hasSize(21);
+    }
+
+    @Test
     void theNextAttemptAwaitsTheFenceAndFindsTheHoldUndone() throws Exception {
         Box held = Box.fresh();
         Box home = Job.taggedApartFrom(held);

@@ -66,6 +66,7 @@ class InProcessSubmissionsTest {
                 aFailedThreadSavesNoStep(session);
                 aDurableCallsTimeCountsFromItsAcceptance(session);
                 transactionsIdsAreKeptAsLongAsTheSubmissions(session);
+                anIdThatItHasOnlyRepeatedIsKeptToo(session);
             }
         }
 
@@ -114,6 +115,28 @@ class InProcessSubmissionsTest {
             session.advanceTimers(Duration.ofHours(2));
             gate.add(1);
             assertThatThrownBy(call::join).hasCauseInstanceOf(TimeoutException.class);
+        }
+
+        private static void anIdThatItHasOnlyRepeatedIsKeptToo(TestSession session) throws Exception {
+            Box charges = Box.fresh();
+            Box attempts = Box.fresh();
+            Box gate = Box.fresh();
+            Weft.atomically("front end's charge", () -> charges.add(1));
+            Job.submit(() -> Weft.atomically("earlier plan's charge", () -> charges.add(1)))
+                    .join();
+            LogicalThread<Long> plan = Job.submit(() -> {
+                Weft.atomically("front end's charge", () -> charges.add(1));
+                Weft.atomically("earlier plan's charge", () -> charges.add(1));
+                if (attempts.add(1) == 1) {
+                    gate.awaitCount(1);
+                    throw new ThreadFailedError("planned");
+                }
+                return charges.count();
+            });
+            attempts.awaitCount(1);
+            session.advanceTimers(Duration.ofDays(2));
+            gate.add(1);
+            assertThat(plan.join()).as("charges").isEqualTo(2);
         }
 
         private static void transactionsIdsAreKeptAsLongAsTheSubmissions(TestSession session) throws Exception {

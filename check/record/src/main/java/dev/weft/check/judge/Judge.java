@@ -61,7 +61,7 @@ public final class Judge {
             verdict.check(
                     Rule.HEALTH,
                     timeline.hit(List.of(eviction.node()), eviction.at(), eviction.at())
-                            || faults.stream().anyMatch(fault -> fault.rolls(eviction.node(), eviction.at())),
+                            || isRestartOfARoll(eviction, evictions),
                     () -> "no fault touched %s, which was out at %d: %s"
                             .formatted(eviction.node(), eviction.at() / 1_000, eviction.reason()));
         }
@@ -83,6 +83,14 @@ public final class Judge {
                 () -> "it lacks the workload, or the sweep that reads every object at the end");
         verdict.check(Rule.RECORD, watched.hasOwners(), () -> "it lacks watch.record, which has the shards' owners");
         return verdict;
+    }
+
+    /** A roll restarts its node once, after the drain. */
+    private boolean isRestartOfARoll(Event.Evicted eviction, List<Event.Evicted> evictions) {
+        return faults.stream()
+                .filter(fault -> fault.rolls(eviction.node(), eviction.at()))
+                .anyMatch(roll -> evictions.stream()
+                        .noneMatch(later -> later.at() > eviction.at() && roll.rolls(later.node(), later.at())));
     }
 
     private static long mostEvictionsOfOneNode(List<Event.Evicted> evictions, Fault fault) {

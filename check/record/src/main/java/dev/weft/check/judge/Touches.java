@@ -61,7 +61,7 @@ record Touches(Timeline timeline, Whereabouts whereabouts, boolean unproven) {
         long from = Math.max(op.from(), span.fault().start());
         long until = Math.min(to, span.over());
         for (long object : op.objects()) {
-            for (Whereabouts.Stay stay : whereabouts.of(object, op.from(), until)) { // a frame may stay as a stub
+            for (Whereabouts.Stay stay : whereabouts.withStubs(object, op.from(), from, until)) {
                 if (span.nodes().contains(stay.node())) {
                     reasons.add(reason(stay, from, until));
                 }

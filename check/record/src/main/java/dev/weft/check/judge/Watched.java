@@ -16,7 +16,7 @@ final class Watched {
     static final long THREE_LOOKS = 750_000;
 
     /** Later than any time on record, with room to add to it. */
-    private static final long NEVER = Long.MAX_VALUE / 2;
+    static final long NEVER = Long.MAX_VALUE / 2;
 
     private final NavigableSet<Long> ready = new TreeSet<>();
     private final NavigableMap<Long, Event.Owners> owners = new TreeMap<>();

@@ -64,6 +64,13 @@ final class Whereabouts {
                 .toList();
     }
 
+    /** The same, with the earlier stays from which a thread that began then may have left a stub. None outlives its node's eviction. */
+    List<Stay> withStubs(long object, long began, long from, long to) {
+        return of(object, began, to).stream()
+                .filter(stay -> from <= Math.max(stay.to, evictedBy(stay.term)) + timeline.clockError())
+                .toList();
+    }
+
     /** The time for which the node had owned the object's shard when the operation began, if it did. */
     Optional<Watched.Term> termAround(Operation op, long object, String node) {
         return watched.terms(object).stream()
@@ -110,14 +117,18 @@ final class Whereabouts {
 
     /** The first proof that the object had left. A thread that began during the term may have met it before it came. */
     private long goneBy(Watched.Term term, List<Use> ofObject) {
-        long evicted = watched.evictions().stream()
-                .filter(eviction -> eviction.node().equals(term.node()) && eviction.at() >= term.lastSeen())
-                .mapToLong(eviction -> eviction.at() + CLEAN_UP)
-                .reduce(Long.MAX_VALUE, Math::min);
         return ofObject.stream()
                 .filter(use -> use.node != null && !use.node.equals(term.node()))
                 .filter(use -> use.from > term.to() + timeline.clockError())
                 .mapToLong(Use::foundBy)
-                .reduce(evicted, Math::min);
+                .reduce(evictedBy(term), Math::min);
+    }
+
+    /** When the first eviction of the node after that term had cleared it. */
+    private long evictedBy(Watched.Term term) {
+        return watched.evictions().stream()
+                .filter(eviction -> eviction.node().equals(term.node()) && eviction.at() >= term.lastSeen())
+                .mapToLong(eviction -> eviction.at() + CLEAN_UP)
+                .reduce(Watched.NEVER, Math::min);
     }
 }

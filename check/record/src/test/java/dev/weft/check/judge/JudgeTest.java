@@ -445,6 +445,14 @@ class JudgeTest extends PlantedRecord {
     }
 
     @Test
+    void catchesAnEvictionInTheDrainBeforeThatRestart() throws IOException {
+        fault(0, 9_000, "harmless node-1 # roll");
+        events.add(new Event.Evicted("node-1", at(1_000), "it was frozen for most of the time"));
+        events.add(new Event.Evicted("node-1", at(5_000), "its process died"));
+        assertBroken(Rule.HEALTH);
+    }
+
+    @Test
     void catchesEvictionsOverAndOver() throws IOException {
         fault(0, 9_000, "disturbed node-1 node-2");
         LongStream.of(2_500, 5_000, 7_500).forEach(time -> events.add(new Event.Evicted("node-1", at(time), "")));

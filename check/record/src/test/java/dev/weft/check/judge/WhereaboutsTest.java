@@ -274,6 +274,35 @@ class WhereaboutsTest extends PlantedRecord {
     }
 
     @Test
+    void excusesAWaiterByANodeThatMayStillHaveItsStub() throws IOException {
+        owner(30_000, "node-1");
+        used(31_000, 31_010, "node-1");
+        fault(50_000, 51_000, "killed node-2");
+        waiterFailed(20_000, 20_200, 50_100);
+        assertBroken();
+    }
+
+    @Test
+    void catchesAWaiterThatFailsWithANodeWhichHasBeenRolledSinceItLeft() throws IOException {
+        owner(30_000, "node-1");
+        fault(29_000, 35_000, "harmless node-2 # roll");
+        events.add(new Event.Evicted("node-2", at(34_000), "its process died"));
+        fault(50_000, 51_000, "killed node-2");
+        waiterFailed(20_000, 20_200, 50_100);
+        assertBroken(Rule.PROGRESS);
+    }
+
+    @Test
+    void givesALateErrorNoMoreTimeForASecondKillOfTheSameNode() throws IOException {
+        fault(30_000, 31_000, "killed node-2");
+        events.add(new Event.Evicted("node-2", at(31_000), "its process died"));
+        owner(31_000, "node-1");
+        fault(50_000, 51_000, "killed node-2");
+        failed(29_000, 50_100);
+        assertBroken(Rule.P6);
+    }
+
+    @Test
     void catchesAWaiterThatFailsWithANodeWhichItHasPassedLongBefore() throws IOException {
         failWithAPassedNode(40_000);
         assertBroken(Rule.PROGRESS);

@@ -13,6 +13,7 @@ import java.lang.invoke.ConstantCallSite;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** As hooks, for loggers and counters. */
@@ -66,11 +67,18 @@ public final class LineHooks {
     private static @Nullable Object callAside(MethodHandle target, boolean hasReceiver, @Nullable Object[] operands) {
         Threads threads = CurrentThreads.maybe();
         Object receiver = hasReceiver ? operands[0] : null;
-        if (threads == null || (receiver != null && !Levels.isTrusted(receiver))) {
+        if (threads == null || (receiver != null && (!Levels.isTrusted(receiver) || callsBack(receiver, operands)))) {
             Parts.expose();
             return call(target, operands);
         }
         return threads.aside(() -> call(target, operands));
+    }
+
+    /** The builder of a line that is on asks a supplier at once. That is the application's code, and may do anything. */
+    private static boolean callsBack(Object receiver, @Nullable Object[] operands) {
+        return operands.length > 1
+                && operands[operands.length - 1] instanceof Supplier
+                && Levels.isRealBuilder(receiver);
     }
 
     private static @Nullable Object call(MethodHandle target, @Nullable Object[] operands) {

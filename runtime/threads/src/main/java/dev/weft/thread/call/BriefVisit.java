@@ -30,6 +30,9 @@ public final class BriefVisit extends Attempt {
     /** The stamp of the shard's newest entry when the state was read. */
     final long readAt;
 
+    /** The object's count of ended holds at that time. */
+    final int holdsBefore;
+
     /** The thread's records. Once the visit has been kept, they include what it has seen and written here. */
     RecordSet deps;
 
@@ -45,13 +48,15 @@ public final class BriefVisit extends Attempt {
             byte[] state,
             @Nullable Object body,
             boolean keepsBody,
-            long readAt) {
+            long readAt,
+            int holdsBefore) {
         super(ref, request, state, body, keepsBody);
         this.visits = visits;
         this.call = call;
         this.shard = shard;
         this.deps = deps;
         this.readAt = readAt;
+        this.holdsBefore = holdsBefore;
     }
 
     /**

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * docs/internals/brief-visits.md}.
  *
  * <p>Invariant: a visit is kept only if, in one hold of the lock, no thread runs in its object or holds that, and it has the state which the visit began
- * with. The whole call then counts as having run in that hold.
+ * with. If it writes, no other hold may have come between. The whole call then counts as having run in that hold.
  */
 public final class BriefVisits {
     /** A lost attempt may have to be followed by a load. */
@@ -119,7 +119,8 @@ public final class BriefVisits {
                 state,
                 body,
                 keepsBody,
-                local.shards().written(shard));
+                local.shards().written(shard),
+                residents.endedHolds.of(ref));
     }
 
     /** Whether the object is this node's to serve, and no fault keeps threads out of it. */
@@ -159,6 +160,10 @@ public final class BriefVisits {
         Draft draft = visit.draft();
         byte[] state = draft == null ? visit.state : draft.state();
         if (draft != null && !Arrays.equals(state, visit.state)) {
+            // The method may have read the clock, so its write must not follow a hold that has seen a later time.
+            if (residents.endedHolds.of(ref) != visit.holdsBefore) {
+                return false;
+            }
             RecordSet record = writer.takesWrites(shard) && Growth.hasRoom(local, ref, shard, visit.state, state)
                     ? writer.change(shard, ref, visit.state, state, both)
                     : null;
@@ -167,6 +172,9 @@ public final class BriefVisits {
             }
             both = record;
             visit.hasWritten = true;
+        }
+        if (visit.hasHeldMonitor()) {
+            residents.endedHolds.add(ref);
         }
         visit.deps = both;
         // A record is its key's set. A call that has neither written nor had the monitor leaves nothing to follow.

@@ -384,6 +384,7 @@ public final class Monitors {
 
     /** Passes the monitor to the next in line. */
     public void free(ThreadSegment segment, ResidentObject resident) {
+        residents.endedHolds.add(resident.ref);
         ThreadSegment next = resident.endHold(segment);
         if (next != null) {
             meters.dequeued(next);

@@ -50,6 +50,8 @@ public final class ResidentObjects {
     /** The room for all slight objects. It also bounds how much is measured at once, since that holds the lock. */
     private final long slightLimitBytes = Math.min(4 << 20, idleLimitBytes / 4);
 
+    public final EndedHolds endedHolds = new EndedHolds();
+
     private final LocalMember local;
     private final Application app;
     private final LeftDependencies left;

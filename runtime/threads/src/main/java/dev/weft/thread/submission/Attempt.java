@@ -221,10 +221,12 @@ final class Attempt implements TaskRunning.Attempt {
         Throwable thrown = lifetime().thrown();
         Throwable failure = Attempts.failureIn(thrown);
         String reason = failure != null ? String.valueOf(failure.getMessage()) : String.valueOf(thrown);
-        if (hasLeft || DRAIN.matcher(reason).find()) {
+        boolean namesADrain = DRAIN.matcher(reason).find();
+        if (hasLeft || (namesADrain && segment().isDead())) {
             return over(Cause.DRAIN, reason);
         }
-        return over(OUTAGE.matcher(reason).find() ? Cause.OUTAGE : Cause.FAILURE, reason);
+        // The drain of a thread that it has joined may be long past, so the next attempt must not follow at once.
+        return over(namesADrain || OUTAGE.matcher(reason).find() ? Cause.OUTAGE : Cause.FAILURE, reason);
     }
 
     private Over over(Cause cause, String reason) {

@@ -165,6 +165,13 @@ public final class Submissions implements IdKeepers {
     }
 
     @Override
+    public boolean runs(ThreadSegment segment, IdKeeper keeper) {
+        Reply reply = requests.awaitInTime(segment, keeper.submission(), new Request.Look(false, false));
+        return isKeeper(reply, keeper)
+                && !Objects.requireNonNull(headIn(reply, false)).hasEnded();
+    }
+
+    @Override
     public void ifForgotten(IdKeeper keeper, Runnable action) {
         requests.askBriefly(keeper.submission(), new Request.Look(false, false), reply -> {
             if (reply.kind() == Reply.Kind.DONE && !isKeeper(reply, keeper)) {

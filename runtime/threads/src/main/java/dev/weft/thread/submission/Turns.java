@@ -182,7 +182,9 @@ final class Turns {
             return;
         }
         long declinedBy = head.runner;
-        count(head, cause);
+        // A reason names the thread that has failed. So the same one again is no new outage, and waiting will not end
+        // it.
+        count(head, cause == Cause.OUTAGE && head.note.equals(noteOf(head, cause, reason)) ? Cause.FAILURE : cause);
         failedAttempts += cause == Cause.FAILURE || cause == Cause.OUTAGE ? 1 : 0;
         if (head.failures >= MOST_FAILURES) {
             LOG.warn("Submission {} has ended with its last failure: {}", text(place.id()), text(reason));

@@ -1,6 +1,7 @@
 package dev.weft.thread.transaction;
 
 import dev.weft.Action;
+import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.change.IdKeeper;
@@ -61,10 +62,32 @@ public final class TransactionIds {
     <X extends Exception> byte[] runUnlessRecorded(
             ThreadSegment segment, Ref id, @Nullable IdKeeper keeper, Action<byte[], X> body) throws X {
         In recorded = new In(performer.perform(segment, CLAIM, id, Reply.EMPTY).payload());
-        if (recorded.remaining() > 0 && stillCounts(segment, recorded.bool(), Commit.read(recorded))) {
-            return recorded.raw(recorded.remaining());
+        if (recorded.remaining() > 0) {
+            boolean isOld = recorded.bool();
+            Commit commit = Commit.read(recorded);
+            if (stillCounts(segment, isOld, commit)) {
+                byte[] first = recorded.raw(recorded.remaining());
+                if (keeper != null && !keeper.equals(commit.keeper())) {
+                    takeOver(segment, id, commit, keeper, first);
+                }
+                return first;
+            }
         }
-        byte[] result = body.run();
+        return commit(segment, id, keeper, body.run());
+    }
+
+    /** The submission's next attempt may repeat the ID long after its day. But one that still runs must not lose it. */
+    private void takeOver(ThreadSegment segment, Ref id, Commit commit, IdKeeper keeper, byte[] result) {
+        if (commit.keeper() == null || !keepers.get().runs(segment, commit.keeper())) {
+            try {
+                var _ = commit(segment, id, keeper, result);
+            } catch (RefusedError _) {
+                // Memory is full. A refusal would say that the transaction has been undone.
+            }
+        }
+    }
+
+    private byte[] commit(ThreadSegment segment, Ref id, @Nullable IdKeeper keeper, byte[] result) {
         Transaction transaction = Objects.requireNonNull(segment.transaction());
         transaction.requireSound();
         Out request = new Out().bool(keeper != null);

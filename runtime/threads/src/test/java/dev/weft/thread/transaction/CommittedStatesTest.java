@@ -6,14 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
 import dev.weft.thread.change.Decision;
+import dev.weft.thread.change.IdKeeper;
 import dev.weft.thread.change.Intent;
 import dev.weft.thread.change.TransactionKeys;
+import dev.weft.wire.In;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class CommittedStatesTest {
@@ -30,6 +33,23 @@ class CommittedStatesTest {
         assertThat(Intent.read(stored).after()).containsExactly(3, 13);
         stored[3] = 2;
         assertThatThrownBy(() -> Intent.read(stored)).hasMessageContaining("has format 2");
+    }
+
+    /** The first is as 0.6.0 has stored it. */
+    @Test
+    void soDoBothFormsOfAnId() {
+        assertId("01" + "0201000000000000" + "2a", null);
+        assertId("02" + "0201000000000000" + "0161" + "0700000000000000" + "2a", new IdKeeper("a", 7));
+        assertThatThrownBy(() -> TransactionKeys.Commit.read(new In(new byte[] {3})))
+                .hasMessageContaining("has format 3");
+    }
+
+    private static void assertId(String hex, @Nullable IdKeeper keeper) {
+        byte[] stored = HexFormat.of().parseHex(hex);
+        assertThat(TransactionKeys.idState(258, keeper, new byte[] {42})).isEqualTo(stored);
+        In in = new In(stored);
+        assertThat(TransactionKeys.Commit.read(in)).isEqualTo(new TransactionKeys.Commit(258, keeper));
+        assertThat(in.u8()).as("the result").isEqualTo(42);
     }
 
     @Test

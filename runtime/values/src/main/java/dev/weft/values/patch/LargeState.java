@@ -122,8 +122,8 @@ public final class LargeState {
             return false;
         }
         try {
-            if (mayChange) {
-                current.takeBack();
+            if (mayChange && !current.tryToTakeBack()) {
+                return false;
             }
             PatchWriter rest = current.prepare();
             if (rest.isEmpty()) {

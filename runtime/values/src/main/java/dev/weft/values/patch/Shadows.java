@@ -90,9 +90,6 @@ public final class Shadows {
         }
         Places places = call.change() == Change.UNKNOWN && call.receiver() == target ? null : placesOf(shadow);
         shadow.isWhole |= places == null || !places.note(call);
-        if (target instanceof Throwable) {
-            touchInner(shadow);
-        }
     }
 
     /** Before the array's elements in that range are changed. */
@@ -171,6 +168,9 @@ public final class Shadows {
             shadow.isTouched = true;
             touched.add(shadow);
             keys.changing(shadow);
+            if (shadow.value instanceof Throwable) {
+                touchInner(shadow); // any later report of one that is looked at whole is passed over
+            }
         }
     }
 
@@ -241,13 +241,14 @@ public final class Shadows {
         recency.touchReordered();
     }
 
-    /** Tries to put all that has been touched back as it is stored. */
-    void takeBack() {
+    /** Tries to put all that has been touched back as it is stored. False if that has surely failed. */
+    boolean tryToTakeBack() {
         catchUp();
-        if (!isLost) {
-            touchUnreported();
-            TakingBack.of(this, List.copyOf(touched));
+        if (isLost) {
+            return false;
         }
+        touchUnreported();
+        return TakingBack.tryAll(this, List.copyOf(touched));
     }
 
     /** Its objects and types take their numbers after the stored ones. */

@@ -1,5 +1,6 @@
 package dev.weft.values.patch;
 
+import dev.weft.values.bytecode.HashUse;
 import dev.weft.values.codec.TypeCodec;
 import dev.weft.values.jdk.CollectionCodec;
 import dev.weft.values.object.ObjectCodec;
@@ -16,6 +17,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("unchecked")
 final class TakingBack implements Places.Findings {
     private static final long FIRST_BYTE = RawMemory.firstElement(byte[].class);
+
+    /** A key that leads to more is taken to have been touched. */
+    private static final int MOST_KEY_PARTS = 64;
 
     /** Some elements in a row that differ. Their index counts in the live collection. */
     @SuppressWarnings("ArrayRecordComponent") // never compared
@@ -38,11 +44,56 @@ final class TakingBack implements Places.Findings {
         this.shadows = shadows;
     }
 
-    /** Collections come last, since they may hash or compare the others. */
-    static void of(Shadows shadows, List<Shadow> touched) {
+    /** False if it has surely failed, as where a key would call a shared object. Collections come last, since they may hash or compare the others. */
+    static boolean tryAll(Shadows shadows, List<Shadow> touched) {
         TakingBack back = new TakingBack(shadows);
-        touched.forEach(back::fieldsOrElements);
-        touched.stream().filter(shadow -> shadow.collectionCodec() != null).forEach(back::collection);
+        if (touched.stream().flatMap(TakingBack::touchedHashKeys).anyMatch(back::mayHaveOtherHash)) {
+            return false;
+        }
+        return Keys.ask(shadows.codecs, () -> {
+            touched.forEach(back::fieldsOrElements);
+            touched.stream().filter(shadow -> shadow.collectionCodec() != null).forEach(back::collection);
+            return true;
+        });
+    }
+
+    /** The stored keys of a hash collection that the hold may have taken out and put in again. */
+    private static Stream<@Nullable Object> touchedHashKeys(Shadow shadow) {
+        if (!shadow.codec.is(TypeCodec.SETTLES)) {
+            return Stream.empty();
+        }
+        if (shadow.places instanceof Rows chunked && !shadow.isWhole) {
+            return chunked.dirty.stream().flatMap(chunk -> keysAmong(chunk.stored.parts(), 0, shadow.stride()));
+        }
+        return keysAmong(shadow.allParts(), shadow.firstElement(), shadow.stride());
+    }
+
+    private static Stream<@Nullable Object> keysAmong(@Nullable Object[] parts, int first, int stride) {
+        return IntStream.iterate(first, at -> at < parts.length, at -> at + stride)
+                .mapToObj(at -> parts[at]);
+    }
+
+    /**
+     * Whether the key leads to anything that has been touched. It could then come back to its old place in the order, and yet lie under
+     * the hash that the hold had given it. No comparison with the stored state would show that, nor would the general undoing mend it.
+     */
+    private boolean mayHaveOtherHash(@Nullable Object key) {
+        if (key == null
+                || shadows.maybeOfPart(key) == null
+                || HashUse.of(key.getClass()).byIdentity()) {
+            return false;
+        }
+        List<@Nullable Object> reached = new ArrayList<>(List.of(key));
+        for (int i = 0; i < reached.size(); i++) {
+            Shadow shadow = shadows.maybeOfPart(reached.get(i));
+            if (shadow != null) {
+                Collections.addAll(reached, shadow.allParts());
+                if (shadow.isTouched || reached.size() > MOST_KEY_PARTS) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private void fieldsOrElements(Shadow shadow) {

@@ -21,13 +21,16 @@ public abstract class BriefCall {
     /** To load this much of a state costs about as much as the rest of an attempt. */
     private static final int STATE_BYTES_PER_LOSS = 256;
 
-    /** An attempt that has used a whole time slice counts as so many. */
-    private static final int LOSSES_PER_SLICE = 256;
+    /** An attempt that has used its time slices counts as so many at most. */
+    private static final int MOST_LOSSES_PER_SLICE = 256;
 
     public final MethodName method;
 
     /** Guarded by the loop lock. */
     private int debt;
+
+    /** Doubles with each long attempt. The first few show little, since cold code and a busy machine make any method long. */
+    private int lossesPerSlice = 1;
 
     protected BriefCall(MethodName method) {
         this.method = method;
@@ -56,6 +59,9 @@ public abstract class BriefCall {
     }
 
     public final void lost(int stateBytes, boolean tookLong) {
-        debt += LOST * (tookLong ? LOSSES_PER_SLICE : 1 + stateBytes / STATE_BYTES_PER_LOSS);
+        if (tookLong) {
+            lossesPerSlice = Math.min(2 * lossesPerSlice, MOST_LOSSES_PER_SLICE);
+        }
+        debt += LOST * ((tookLong ? lossesPerSlice : 1) + stateBytes / STATE_BYTES_PER_LOSS);
     }
 }

@@ -33,6 +33,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,20 +53,20 @@ final class OtherThreads {
     }
 
     Outcome start(@Nullable String name, Callable<?> task, Function<Outcome, byte[]> encoder) {
-        return start((here, triedNanos) -> here.origin().start(name, task, encoder, triedNanos), () -> false, true);
+        return start((here, _, triedNanos) -> here.origin().start(name, task, encoder, triedNanos), () -> false, true);
     }
 
     Outcome startStandIn(String name, Callable<?> task, Function<Outcome, byte[]> encoder) {
         ThreadSegment caller = runtime.segment();
         return start(
-                (here, _) -> here.origin().startStandIn(caller, name, task, encoder),
+                (here, _, _) -> here.origin().startStandIn(caller, name, task, encoder),
                 () -> Origin.wasInterrupted(caller),
                 false);
     }
 
-    /** Makes one start. Under the lock. */
+    /** Makes one start, under the lock. The starter is null if it is no logical thread yet. */
     private interface Start {
-        Lifetime at(ThreadParts here, long triedNanos);
+        Lifetime at(ThreadParts here, @Nullable ThreadSegment starter, long triedNanos);
     }
 
     /** Only new work is refused at once. A stand-in goes on with work that has been taken on. */
@@ -75,9 +76,16 @@ final class OtherThreads {
             long tried = loop.nanoTime();
             // A starter that has failed waits here for the member to join, which must count too.
             beforeActingOnAnother();
-            Function<ThreadParts, Lifetime> start = here -> making.at(here, tried);
-            Optional<Lifetime> started = current.awaitThreadParts(here -> startAtOnce(here, start, isNewWork))
-                    .or(() -> startInTurn(asked, start, needsNoRoom));
+            ThreadSegment starter = runtime.isAttached() ? runtime.segment() : null;
+            // A starter that fails meanwhile begins again. It then gets its error, or goes on under a new ID.
+            BooleanSupplier hasFailed = () -> starter != null && starter.death() != null;
+            Optional<Lifetime> started = current.awaitThreadParts(here -> hasFailed.getAsBoolean()
+                    ? Optional.empty()
+                    : startAtOnce(here, () -> making.at(here, starter, tried), isNewWork));
+            if (started.isEmpty() && !hasFailed.getAsBoolean()) {
+                started =
+                        startInTurn(asked, segment -> making.at(ThreadParts.of(segment), segment, tried), needsNoRoom);
+            }
             if (started.isPresent()) {
                 return started.get();
             }
@@ -90,10 +98,9 @@ final class OtherThreads {
     }
 
     /** Empty if it must wait. Under the lock. */
-    private static Optional<Lifetime> startAtOnce(
-            ThreadParts here, Function<ThreadParts, Lifetime> start, boolean isNewWork) {
+    private static Optional<Lifetime> startAtOnce(ThreadParts here, Supplier<Lifetime> start, boolean isNewWork) {
         if (here.origin().admits()) {
-            return Optional.of(start.apply(here));
+            return Optional.of(start.get());
         }
         if (isNewWork && here.origin().refuses()) {
             throw new RefusedError(
@@ -105,12 +112,12 @@ final class OtherThreads {
 
     /** Empty if it has waited too long, or if the caller has failed meanwhile. */
     private Optional<Lifetime> startInTurn(
-            long askedNanos, Function<ThreadParts, Lifetime> start, BooleanSupplier needsNoRoom) {
+            long askedNanos, Function<ThreadSegment, Lifetime> start, BooleanSupplier needsNoRoom) {
         StartQueue.Ticket ticket = null;
         try {
             ThreadSegment segment = runtime.segment();
             ticket = ThreadParts.of(segment).origin().waiting
-            .new Ticket(segment, askedNanos, () -> start.apply(ThreadParts.of(segment)));
+            .new Ticket(segment, askedNanos, () -> start.apply(segment));
             segment.await(ticket.orAtOnceIf(needsNoRoom));
         } catch (ThreadFailedError e) {
             if (ticket == null || ticket.lifetime() == null) {
@@ -121,13 +128,14 @@ final class OtherThreads {
     }
 
     Outcome fork(Callable<?> task, Function<Outcome, byte[]> encoder) {
-        ThreadSegment parent = runtime.segment();
-        if (parent.beganAsOrdinary()) {
-            SegmentSignals.of(parent).requireScopeToFork();
+        ThreadSegment caller = runtime.segment();
+        if (caller.beganAsOrdinary()) {
+            SegmentSignals.of(caller).requireScopeToFork();
         }
         // Both are one step, so that a parent that fails meanwhile leaves no child unwatched.
         return start(
-                (here, triedNanos) -> {
+                (here, starter, triedNanos) -> {
+                    ThreadSegment parent = Objects.requireNonNull(starter);
                     Lifetime child = here.origin().start("child of " + parent.id, task, encoder, triedNanos);
                     here.forks().add(parent.id, child);
                     SegmentSignals.of(parent)

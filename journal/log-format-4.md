@@ -29,6 +29,16 @@ These terms were agreed before any of the three was built. The write path's work
 
 [The write path](write-path.md) has the measurements.
 
+## The feed
+
+It changes no stored format. [The feed's own file](feed.md) has the reasons.
+
+| need | how |
+| --- | --- |
+| an order by version | It is derived. Each bucket keeps the highest version of each of 64 groups of its hashes (`Recency`). `Store.Copy.changed` lists a class's keys above a version, in the order of their hashes, and reads no value. So an entry on disk keeps its key and version in memory |
+| a place in a pass | A cursor holds a key's hash in the table, which is the same in every copy |
+| deletions that are kept | They are ordinary entries of the class `deleted-keys`, each a block of up to 3.5 KB of keys (`DeletedKeys`). Blocks leave memory as any state does. The kind of entry that term 4 keeps for a deletion stays unused |
+
 ## Not chosen
 
 | option | why |

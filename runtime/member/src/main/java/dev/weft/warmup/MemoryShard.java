@@ -4,9 +4,12 @@ import dev.weft.loop.Loop;
 import dev.weft.model.Records;
 import dev.weft.model.Ref;
 import dev.weft.model.Stamp;
+import dev.weft.replication.DeletedKeys;
 import dev.weft.replication.Shards;
+import dev.weft.store.table.Table;
 import dev.weft.wire.Out;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +24,11 @@ final class MemoryShard implements Shards {
     private final Loop loop;
     private final int number;
     private final Map<Ref, byte[]> values = new HashMap<>();
+    private final Map<Ref, Long> versions = new HashMap<>();
+
+    /** The stamp at which a feed first read each class. */
+    private final Map<String, Long> followed = new HashMap<>();
+
     private final List<Listener> listeners = new ArrayList<>();
     private final Out change = new Out();
     private long written = Stamp.of(TERM, 0);
@@ -54,7 +62,12 @@ final class MemoryShard implements Shards {
     /** Nothing is ever replayed here, so the change is only a key. */
     @Override
     public byte[] write(int shard, Ref ref, byte @Nullable [] value, long after, long round) {
+        if (value == null && !followed.isEmpty() && followed.containsKey(ref.type())) {
+            long stamp = written + 1;
+            var _ = write(shard, DeletedKeys.blockKey(ref.type(), 0, stamp), DeletedKeys.block(stamp, ref), 0, 0);
+        }
         values.compute(ref, (_, _) -> value);
+        versions.compute(ref, (_, _) -> value == null ? null : written + 1);
         change.truncate(0);
         return Records.encode(0, number, append(shard), after, round, change.bytes(ref.bytes()), 0);
     }
@@ -90,6 +103,27 @@ final class MemoryShard implements Shards {
     @Override
     public List<Ref> refs(int shard, byte[] prefix) {
         return values.keySet().stream().filter(ref -> ref.startsWith(prefix)).toList();
+    }
+
+    @Override
+    public long changed(int shard, byte[] prefix, long since, long from, int effort, List<Ref> into) {
+        versions.entrySet().stream()
+                .filter(entry -> entry.getValue() > since)
+                .map(Map.Entry::getKey)
+                .filter(ref -> ref.startsWith(prefix) && Table.place(ref) >= from)
+                .sorted(Comparator.comparingLong(Table::place))
+                .forEach(into::add);
+        return Table.HASHES;
+    }
+
+    @Override
+    public long version(int shard, Ref ref) {
+        return versions.getOrDefault(ref, 0L);
+    }
+
+    @Override
+    public long follow(int shard, String type) {
+        return followed.computeIfAbsent(type, _ -> written);
     }
 
     @Override

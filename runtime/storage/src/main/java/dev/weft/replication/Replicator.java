@@ -116,6 +116,9 @@ public final class Replicator implements Shards {
     @Override
     public byte[] write(int shard, Ref ref, byte @Nullable [] value, long after, long round) {
         Leader leader = serving(shard);
+        if (value == null) {
+            leader.service.deletions.note(ref);
+        }
         return leader.wrote(leader.replica.copy().write(ref, value, after, round));
     }
 
@@ -196,6 +199,21 @@ public final class Replicator implements Shards {
     }
 
     @Override
+    public long changed(int shard, byte[] prefix, long since, long from, int effort, List<Ref> into) {
+        return serving(shard).replica.copy().changed(prefix, since, from, effort, into);
+    }
+
+    @Override
+    public long version(int shard, Ref ref) {
+        return serving(shard).replica.copy().version(ref);
+    }
+
+    @Override
+    public long follow(int shard, String type) {
+        return serving(shard).service.deletions.follow(type);
+    }
+
+    @Override
     public long size(int shard) {
         return serving(shard).replica.copy().size();
     }
@@ -238,6 +256,9 @@ public final class Replicator implements Shards {
     private void trim(Replica replica) {
         if (isRead(replica.shard)) {
             Trimming.run(leader(replica.shard), replica.copy().guests(), membership.horizon());
+        }
+        if (serves(replica.shard)) {
+            serving(replica.shard).service.deletions.dropSomeExpired();
         }
     }
 

@@ -28,6 +28,8 @@ final class Service {
         ENDING
     }
 
+    final DeletionLog deletions;
+
     private final Site site;
     private final Replica replica;
     private final Leader leader;
@@ -43,6 +45,7 @@ final class Service {
         this.site = site;
         this.replica = replica;
         this.leader = leader;
+        deletions = new DeletionLog(site, replica, leader);
     }
 
     boolean isRead() {
@@ -96,6 +99,7 @@ final class Service {
 
     private void open() {
         stage = Stage.OPENING;
+        deletions.noteRescued();
         Opening opening = new Opening(replica.shard, replica.copy().guests().mark(), replica.cuts());
         openingStamp = leader.open(opening);
         leader.hurry();

@@ -109,6 +109,18 @@ public interface Shards {
         return part == 0 ? refs(shard, prefix) : List.of();
     }
 
+    /** See {@link dev.weft.store.Store.Copy#changed}. */
+    long changed(int shard, byte[] prefix, long since, long from, int effort, List<Ref> into);
+
+    /** The stamp of the record that last wrote the value, or 0 if there is none. */
+    long version(int shard, Ref ref);
+
+    /**
+     * Says that a feed reads that class, so that its {@link DeletedKeys} are kept. This may make a record. Returns the stamp after which
+     * the shard has a note of each deletion.
+     */
+    long follow(int shard, String type);
+
     /** The number of its keys. */
     long size(int shard);
 

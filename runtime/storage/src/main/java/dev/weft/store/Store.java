@@ -134,6 +134,16 @@ public interface Store {
         /** As {@link #refs}, for the values whose last four bytes are not all zero. */
         List<Ref> refsWithTrailer(int part, int parts);
 
+        /**
+         * Lists the keys with that prefix whose versions are above {@code since}, in the order of their {@linkplain dev.weft.store.table.Table#place places}.
+         * It reads no value, and its cost follows the changes.
+         *
+         * @param from the first place to look at
+         * @param effort it stops once it has looked at about so many entries, but never among those of one place
+         * @return the first place that it has not looked at, which is {@link dev.weft.store.table.Table#HASHES} at the end
+         */
+        long changed(byte[] prefix, long since, long from, int effort, List<Ref> into);
+
         /** How many values it has. */
         long size();
 

@@ -35,6 +35,8 @@ final class FakeControllers {
 
     UnaryOperator<String> zoneOf = _ -> "";
     boolean clears = true;
+
+    long timeOfDayMillis;
     boolean clearsSlowly;
 
     /** A view in which the members are just the nodes of the map. */

@@ -119,6 +119,11 @@ final class FakeNode extends InertMembership implements ThreadlessLoop, Links {
     }
 
     @Override
+    public long agreedMillis(long ownMillis) {
+        return controllers.timeOfDayMillis;
+    }
+
+    @Override
     public Horizon horizon() {
         return horizon;
     }

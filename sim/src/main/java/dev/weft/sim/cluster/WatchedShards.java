@@ -168,6 +168,21 @@ public final class WatchedShards implements Shards {
     }
 
     @Override
+    public long changed(int shard, byte[] prefix, long since, long from, int effort, List<Ref> into) {
+        return shards.changed(shard, prefix, since, from, effort, into);
+    }
+
+    @Override
+    public long version(int shard, Ref ref) {
+        return shards.version(shard, ref);
+    }
+
+    @Override
+    public long follow(int shard, String type) {
+        return shards.follow(shard, type);
+    }
+
+    @Override
     public long size(int shard) {
         return shards.size(shard);
     }

@@ -109,6 +109,11 @@ final class LoggedCopy implements Store.Copy {
     }
 
     @Override
+    public long changed(byte[] prefix, long since, long from, int effort, List<Ref> into) {
+        return table().changed(prefix, since, from, effort, into);
+    }
+
+    @Override
     public long size() {
         return table().size();
     }

@@ -1,14 +1,17 @@
 package dev.weft.store.table;
 
+import java.util.Arrays;
+
 /** The hashes and addresses of the entries whose hashes share their top {@link #depth} bits. An address is never 0. */
 final class Bucket {
     private static final int MAX_ENTRIES = 380;
     private static final int BIN_BITS = 8;
 
-    /** What the slots of a bucket take once it has been crowded. */
-    static final int FULL_BYTES = 2 * Integer.highestOneBit(MAX_ENTRIES) * Long.BYTES;
+    /** What a bucket takes once it has been crowded. */
+    static final int FULL_BYTES = 2 * Integer.highestOneBit(MAX_ENTRIES) * Long.BYTES + Recency.BYTES;
 
     final int depth;
+    final Recency recency = new Recency();
 
     /** Open addressing. A slot is 0, or an entry's hash above its address. At most three quarters are used. */
     private long[] slots;
@@ -94,6 +97,8 @@ final class Bucket {
                 halves[hash(entry) >>> (31 - depth) & 1].add(hash(entry), (int) entry);
             }
         }
+        halves[0].recency.inherit(recency);
+        halves[1].recency.inherit(recency);
         return halves;
     }
 
@@ -110,6 +115,37 @@ final class Bucket {
             }
         }
         return order;
+    }
+
+    /** As {@link #inHashOrder()}, for the entries of those {@linkplain Recency groups}. It looks at few others. */
+    long[] inHashOrder(long groups) {
+        if (groups == -1L) {
+            return inHashOrder();
+        }
+        long[] order = new long[Math.min(count, Recency.SLOTS_OF_A_GROUP * Long.bitCount(groups))];
+        int found = 0;
+        int mask = slots.length - 1;
+        for (long left = groups; left != 0; left &= left - 1) {
+            int group = Long.numberOfTrailingZeros(left);
+            int first = (group * Recency.SLOTS_OF_A_GROUP) & mask;
+            for (; first <= mask; first += Recency.GROUPS * Recency.SLOTS_OF_A_GROUP) {
+                for (int step = 0; step <= mask; step++) {
+                    long entry = slots[(first + step) & mask];
+                    if (entry == 0 && step >= Recency.SLOTS_OF_A_GROUP - 1) {
+                        break;
+                    }
+                    if (entry != 0 && Recency.group(hash(entry)) == group && beginsNear(entry, first)) {
+                        order = found < order.length ? order : Arrays.copyOf(order, 2 * found);
+                        insert(entry, order, found++);
+                    }
+                }
+            }
+        }
+        return Arrays.copyOf(order, found);
+    }
+
+    private boolean beginsNear(long entry, int firstSlot) {
+        return (hash(entry) & (slots.length - 1) & -Recency.SLOTS_OF_A_GROUP) == firstSlot;
     }
 
     private int[] binStarts() {

@@ -1,6 +1,7 @@
 package dev.weft.store.table;
 
 import dev.weft.model.Records;
+import dev.weft.model.Ref;
 import dev.weft.model.Stamp;
 import dev.weft.store.delta.Slice;
 import dev.weft.store.table.GuestBlocks.Guest;
@@ -110,6 +111,11 @@ public final class Change {
     /** The hash in a {@link Table} of that key. */
     public static int hashOfKey(byte[] run, int at) {
         return Bytes.i32(run, at + Records.CHANGE);
+    }
+
+    /** The key that the record deletes, or null if it is of another kind. */
+    public static @Nullable Ref deletedKey(byte[] run, int at) {
+        return Records.kind(run, at) == DELETE ? Ref.read(rest(run, at)) : null;
     }
 
     /** Whether it changes a small entry or adds guests. Neither frees memory that somebody could be waiting for. */

@@ -183,7 +183,7 @@ public final class Cursor implements Delta.Follower {
 
     /** Applies the {@link Edits} in that range of a record. */
     void edit(long version, byte[] record, int from, int to) {
-        table.changes++;
+        writes(version);
         if (CellHeap.isLarge(address)) {
             byte[] whole = copyOfValue();
             Edits.apply(record, from, to, whole);
@@ -226,7 +226,7 @@ public final class Cursor implements Delta.Follower {
 
     /** With {@code keep}, a large value is not copied, so it must never change. */
     void put(long version, byte[] next, int at, int length, boolean keep) {
-        table.changes++;
+        writes(version);
         if (!getsACell(length)) {
             put(version, rope(next, at, length, keep));
         } else if (CellHeap.isLarge(address)) {
@@ -245,7 +245,7 @@ public final class Cursor implements Delta.Follower {
     }
 
     private void put(long version, Rope next) {
-        table.changes++;
+        writes(version);
         if (getsACell(next.length())) {
             put(version, next.head(next.length()), 0, next.length(), false);
             return;
@@ -267,13 +267,18 @@ public final class Cursor implements Delta.Follower {
 
     /** As {@link #put}, for the key that a seek has just not found. */
     void create(long version, Slice key, byte[] first, int at, int length, boolean keep) {
-        table.changes++;
+        writes(version);
         boolean isSmall = length <= Cell.MAX_ENTRY - key.length() && !table.cells.areCrowded();
         int made = isSmall
                 ? addCell(version, key.array(), key.offset(), key.length(), first, at, length)
                 : table.cells.add(new CellHeap.Large(Slice.of(key.toBytes()), rope(first, at, length, keep), version));
         table.count(1, key.length() + length);
         table.add(hash, made);
+    }
+
+    private void writes(long version) {
+        table.changes++;
+        bucket.recency.wrote(hash, version);
     }
 
     private int addCell(long version, byte[] key, int keyAt, int keyLength, byte[] first, int at, int length) {

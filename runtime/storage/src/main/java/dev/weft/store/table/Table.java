@@ -19,7 +19,7 @@ public final class Table {
     public static final long OLD_VERSION = 1;
 
     /** One more than the largest unsigned hash. */
-    static final long HASHES = 1L << 32;
+    public static final long HASHES = 1L << 32;
 
     private static final int MAX_DEPTH = 20;
 
@@ -142,6 +142,37 @@ public final class Table {
             next = (next | ((HASHES >>> bucket.depth) - 1)) + 1;
         }
         return refs;
+    }
+
+    /** A key's place in the order of {@link #changed}, which is the same in every copy. */
+    public static long place(Ref ref) {
+        return Integer.toUnsignedLong(hash(ref.hash()));
+    }
+
+    /** See {@link dev.weft.store.Store.Copy#changed}. */
+    public long changed(byte[] prefix, long since, long from, int effort, List<Ref> into) {
+        Cursor reader = new Cursor();
+        Out key = new Out();
+        long next = from;
+        for (int left = effort; next < HASHES && left > 0; left--) {
+            Bucket bucket = bucket((int) next);
+            long groups = bucket.recency.groupsAbove(since);
+            if (groups != 0) {
+                for (long entry : bucket.inHashOrder(groups)) {
+                    left--;
+                    if (entry >>> Integer.SIZE >= from
+                            && reader.at(this, (int) entry).version() > since) {
+                        key.truncate(0);
+                        if (reader.appendKey(key).size() >= prefix.length
+                                && Arrays.equals(key.array(), 0, prefix.length, prefix, 0, prefix.length)) {
+                            into.add(new Ref(key.toBytes()));
+                        }
+                    }
+                }
+            }
+            next = (next | ((HASHES >>> bucket.depth) - 1)) + 1;
+        }
+        return next;
     }
 
     /** Splits the hash's bucket until it is that deep. */

@@ -81,6 +81,45 @@ public class TableTest {
         assertThat(copy.bytes()).isZero();
     }
 
+    @Test
+    void listsWhatHasChangedSinceAnyStampInAnyCopy() {
+        Map<Ref, byte[]> model = new HashMap<>();
+        for (int keys : new int[] {3, 10, 200, 5000}) {
+            for (int round = 0; round < 30; round++) {
+                long since = round == 0 ? 0 : copy.stamp();
+                for (int i = random.nextInt(1 + random.nextInt(keys)); i >= 0; i--) {
+                    Ref ref = Ref.of(i % 5 == 4 ? "U" : "T", "" + random.nextInt(keys));
+                    putInBoth(ref, model.compute(ref, (_, old) -> mutate(random, old)));
+                }
+                List<Ref> expected = copy.refs(Ref.prefix("T")).stream()
+                        .filter(ref -> copy.version(ref) > since)
+                        .toList();
+                List<Ref> listed = new ArrayList<>();
+                for (long from = 0; from < Table.HASHES; ) {
+                    from = (random.nextBoolean() ? copy : backup).changed(Ref.prefix("T"), since, from, 20, listed);
+                    if (from < Table.HASHES && !listed.isEmpty() && random.nextInt(3) == 0) {
+                        from = Table.place(listed.removeLast());
+                    }
+                }
+                assertThat(listed).isEqualTo(expected);
+            }
+        }
+    }
+
+    @Test
+    void fewChangesAmongManyEntriesTakeLittleEffort() {
+        for (int key = 0; key < 100_000; key++) {
+            put(copy, ref(key), new byte[] {1});
+        }
+        long since = copy.stamp();
+        for (int key = 0; key < 100; key++) {
+            put(copy, ref(key), new byte[] {2});
+        }
+        List<Ref> listed = new ArrayList<>();
+        assertThat(copy.changed(Ref.prefix("T"), since, 0, 1_500, listed)).isEqualTo(Table.HASHES);
+        assertThat(listed).hasSize(100);
+    }
+
     private void write(Table table, Ref ref, byte[] value) {
         var _ = new ChangeMaker().write(table, 0, ++stamp, 0, 0, ref, value);
     }

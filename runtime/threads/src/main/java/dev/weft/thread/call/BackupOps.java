@@ -3,6 +3,7 @@ package dev.weft.thread.call;
 import dev.weft.membership.Restoration;
 import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
+import dev.weft.replication.DeletedKeys;
 import dev.weft.replication.Shards;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.base.LocalMember;
@@ -76,7 +77,7 @@ public final class BackupOps {
         return app.lifecycle().hasClass(new String(name, StandardCharsets.UTF_8));
     }
 
-    /** The shard's marks are no objects, nor are the wake-ups of deleted ones. */
+    /** The shard's marks are no objects, nor are the wake-ups and the notes of deleted ones. */
     private boolean isEmpty(int shard) {
         Shards shards = local.shards();
         long marks = StoredKeys.MARKS.stream()
@@ -85,7 +86,10 @@ public final class BackupOps {
         int wakeUps = shards.read(shard, WakeUpKey.FLAG) == null
                 ? 0
                 : shards.refs(shard, WakeUpKey.FLAG.bytes()).size();
-        return shards.size(shard) == marks + wakeUps;
+        int deletions = shards.read(shard, DeletedKeys.MARK) == null
+                ? 0
+                : shards.refs(shard, DeletedKeys.prefix()).size();
+        return shards.size(shard) == marks + wakeUps + deletions;
     }
 
     /**

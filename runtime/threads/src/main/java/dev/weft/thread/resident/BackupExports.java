@@ -133,7 +133,7 @@ public final class BackupExports {
             List<Ref> refs = new ArrayList<>(shards.refs(shard, Reply.EMPTY));
             refs.removeIf(cut.replaced::containsKey);
             refs.addAll(cut.replaced.keySet());
-            refs.removeAll(StoredKeys.MARKS);
+            refs.removeIf(StoredKeys::isOfTheShard);
             cut.unread = refs.iterator();
         }
         Out page = new Out();

@@ -1,6 +1,7 @@
 package dev.weft.thread.resident;
 
 import dev.weft.model.Ref;
+import dev.weft.replication.DeletedKeys;
 import dev.weft.thread.change.SubmissionKeys;
 import dev.weft.thread.change.TransactionKeys;
 import dev.weft.timers.WakeUpKey;
@@ -13,14 +14,16 @@ public final class StoredKeys {
 
     /** The keys that speak of the shard itself, and so are in no backup. */
     public static final List<Ref> MARKS =
-            List.of(FencingTokens.MARK, FORMAT_MARK, TransactionKeys.FLAG, SubmissionKeys.FLAG);
+            List.of(FencingTokens.MARK, FORMAT_MARK, TransactionKeys.FLAG, SubmissionKeys.FLAG, DeletedKeys.MARK);
 
     private StoredKeys() {}
 
     public static boolean isObject(Ref key) {
-        return !WakeUpKey.isOne(key)
-                && !TransactionKeys.isOne(key)
-                && !SubmissionKeys.isOne(key)
-                && !MARKS.contains(key);
+        return !WakeUpKey.isOne(key) && !TransactionKeys.isOne(key) && !SubmissionKeys.isOne(key) && !isOfTheShard(key);
+    }
+
+    /** Whether it is one of the {@link #MARKS}, or notes deletions. No backup has it. */
+    public static boolean isOfTheShard(Ref key) {
+        return MARKS.contains(key) || DeletedKeys.isBlock(key);
     }
 }

@@ -41,14 +41,20 @@ public final class ArgumentRoom {
         return bytes.get();
     }
 
+    /** Whether {@link #tryTake} would succeed now. */
+    boolean hasRoom(boolean isAwaited) {
+        Thread first = waiting.peek();
+        return (isAwaited || first == null || first.equals(Thread.currentThread())) && bytes.get() < most(isAwaited);
+    }
+
     /** False if the caller must drop its copy, and {@link #take} its turn. */
     boolean tryTake(long size, boolean isAwaited) {
-        Thread first = waiting.peek();
-        if (!isAwaited && first != null && !first.equals(Thread.currentThread())) {
-            return false;
-        }
-        long most = bound * (isAwaited ? 2 : 1);
-        return bytes.getAndUpdate(taken -> taken < most ? taken + size : taken) < most;
+        long most = most(isAwaited);
+        return hasRoom(isAwaited) && bytes.getAndUpdate(taken -> taken < most ? taken + size : taken) < most;
+    }
+
+    private long most(boolean isAwaited) {
+        return bound * (isAwaited ? 2 : 1);
     }
 
     /** An interrupt does not end the wait, and is not lost. The poll throws if the thread has failed. */

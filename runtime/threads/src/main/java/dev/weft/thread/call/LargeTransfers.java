@@ -128,7 +128,11 @@ public final class LargeTransfers {
 
     /** What a call's arguments count for in the heap. Small ones count for nothing. */
     public static long countedBytes(byte[] arguments) {
-        return arguments.length < SIZEABLE_BYTES ? 0 : MemoryBudget.footprint(arguments.length);
+        return countedBytes(arguments.length);
+    }
+
+    public static long countedBytes(int length) {
+        return length < SIZEABLE_BYTES ? 0 : MemoryBudget.footprint(length);
     }
 
     public void register(Inbox inbox) {

@@ -70,6 +70,7 @@ public final class ClusterState implements Writable {
         state.level = format < 5 ? Levels.FIRST : in.count();
         if (format >= 6) {
             state.placer.setRepairs(Placer.Repairs.values()[in.u8()]);
+            state.placer.readHomes(in);
         }
         return state;
     }
@@ -86,6 +87,7 @@ public final class ClusterState implements Writable {
         Encodings.list(
                 out, accusers.entrySet(), (ban, to) -> Encodings.numbers(to.string(ban.getKey()), ban.getValue()));
         out.varint(level).u8(placer.repairs().ordinal());
+        placer.writeHomes(out);
     }
 
     public Applied apply(List<Command> commands) {

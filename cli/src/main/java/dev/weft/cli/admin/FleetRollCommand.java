@@ -7,6 +7,7 @@ import dev.weft.membership.client.Admin;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -57,16 +58,18 @@ public final class FleetRollCommand implements Callable<Integer> {
                         .orElseThrow(() ->
                                 new UserError("another roll is at work on " + dir.path + "; wait until it has ended"));
                 Admin admin = Admin.connect(config)) {
-            RollNotes notes = new RollNotes(dir.path);
+            RollNotes notes = new RollNotes(dir.path, command, InstantSource.system());
             admin.status(Tool.ANSWER_LIMIT); // fails sooner than a join, if the cluster is down
             if (anew) {
                 notes.beginAnew();
             }
+            int earlier = notes.done().size();
             try (Tool tool = Tool.join(config, "roll")) {
                 new FleetRoll(admin, tool, notes, command, limit).run(atOnce);
             }
+            System.out.println("Every machine has been rolled"
+                    + (earlier == 0 ? "." : ", " + earlier + " of them by an earlier run."));
         }
-        System.out.println("Every machine has been rolled.");
         return 0;
     }
 }

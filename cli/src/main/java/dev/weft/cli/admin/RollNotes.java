@@ -2,12 +2,15 @@ package dev.weft.cli.admin;
 
 import com.google.gson.Gson;
 import com.google.gson.JsonParseException;
+import dev.weft.cli.common.Console;
 import dev.weft.config.PrivateFiles;
 import dev.weft.local.UserError;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,15 +21,25 @@ import java.util.TreeSet;
 final class RollNotes {
     private static final String FILE = "roll.json";
 
-    /** @param away for each machine that the roll is at, the nodes that it is to take back. An operator has drained the others */
-    private record Stored(Set<String> done, Map<String, List<String>> away) {}
+    /** A run that comes later than this is taken for another deploy. To roll a machine twice only costs time. */
+    private static final Duration KEPT = Duration.ofHours(1);
+
+    /**
+     * @param atMillis the time of the last step
+     * @param away for each machine that the roll is at, the nodes that it is to take back. An operator has drained the others
+     */
+    private record Stored(String command, long atMillis, Set<String> done, Map<String, List<String>> away) {}
 
     private final Path dir;
     private final Path file;
+    private final String command;
+    private final InstantSource clock;
     private final Set<String> done = new TreeSet<>();
     private final Map<String, List<String>> away = new TreeMap<>();
 
-    RollNotes(Path dir) {
+    RollNotes(Path dir, String command, InstantSource clock) {
+        this.command = command;
+        this.clock = clock;
         this.dir = dir;
         file = dir.resolve(FILE);
         try {
@@ -34,7 +47,14 @@ final class RollNotes {
             if (stored == null || stored.done == null || stored.away == null) {
                 throw new JsonParseException("it lacks a part");
             }
-            done.addAll(stored.done);
+            boolean isRecent =
+                    Duration.ofMillis(clock.millis() - stored.atMillis).abs().compareTo(KEPT) < 0;
+            if (isRecent && command.equals(stored.command)) {
+                done.addAll(stored.done);
+            } else if (!stored.done.isEmpty()) {
+                Console.say("every machine is rolled, since the unfinished roll "
+                        + (isRecent ? "had another command" : "is over an hour old"));
+            }
             away.putAll(stored.away);
         } catch (NoSuchFileException _) {
             // No roll is under way.
@@ -85,7 +105,7 @@ final class RollNotes {
 
     private void save() {
         try {
-            PrivateFiles.replace(file, new Gson().toJson(new Stored(done, away)));
+            PrivateFiles.replace(file, new Gson().toJson(new Stored(command, clock.millis(), done, away)));
         } catch (IOException e) {
             throw RollTurn.unwritable(dir, e);
         }

@@ -2,15 +2,19 @@ package dev.weft.check.faults;
 
 import dev.weft.local.Lifetime;
 import dev.weft.local.LocalCluster;
+import dev.weft.local.UserError;
 import dev.weft.membership.client.Admin;
+import dev.weft.placement.DrainRules;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 
 /** Drains a check's nodes as an operator would. */
 final class Drains implements AutoCloseable {
     private static final Duration LIMIT = Duration.ofMinutes(1);
+    private static final Duration READY_LIMIT = Duration.ofMinutes(2);
 
     private final LocalCluster cluster;
     private final String node;
@@ -22,16 +26,21 @@ final class Drains implements AutoCloseable {
         admin = Admin.connect(cluster.config());
     }
 
-    /** Runs {@code weft drain}. Returns whether the node may be stopped; a cluster that has no room for its copies refuses. */
+    /** Runs {@code weft drain} once the cluster is ready. False if that has no room for the node's copies. A drain that fails ends the check. */
     boolean empty() throws IOException, InterruptedException {
+        cluster.awaitReady(READY_LIMIT);
+        String whyNot = DrainRules.whyNot(admin.view(LIMIT).shards(), List.of(node));
+        if (whyNot != null) {
+            System.err.println(node + " is not drained, since " + whyNot);
+            return false;
+        }
         Process tool = Lifetime.OWNED.start(cluster.tool("drain", node).redirectErrorStream(true));
         try (InputStream output = tool.getInputStream()) {
             String text = new String(output.readAllBytes(), StandardCharsets.UTF_8).strip();
-            boolean isEmpty = tool.waitFor() == 0;
-            if (!isEmpty) {
-                System.err.println("the drain of " + node + " has failed: " + text);
+            if (tool.waitFor() != 0) {
+                throw new UserError("the drain of " + node + " has failed: " + text);
             }
-            return isEmpty;
+            return true;
         }
     }
 

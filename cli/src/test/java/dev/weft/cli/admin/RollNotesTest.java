@@ -1,0 +1,33 @@
+package dev.weft.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RollNotesTest {
+    @TempDir
+    Path dir;
+
+    private RollNotes notes(String command, int minute) {
+        return new RollNotes(dir, command, InstantSource.fixed(Instant.ofEpochSecond(60L * minute)));
+    }
+
+    @Test
+    void onlyTheSameCommandSoonAfterwardsSkipsTheMachinesThatAreDone() {
+        RollNotes abandoned = notes("deploy 1", 100);
+        abandoned.isBack("a");
+        abandoned.leaves("b", List.of("b-1"));
+
+        assertThat(notes("deploy 1", 159).done()).containsExactly("a");
+        for (RollNotes other : List.of(notes("deploy 2", 101), notes("deploy 1", 161))) {
+            assertThat(other.done()).isEmpty();
+            assertThat(other.away()).isEqualTo(Map.of("b", List.of("b-1")));
+        }
+    }
+}

@@ -32,10 +32,29 @@ Without edits, only a thread whose innermost frame was its only one on the node 
 | A frame that is not waiting stays, if it has a changeable part | keeping such parts for it on the owner | The owner would have to keep them through later moves and failovers. |
 | Closing an object for a moment | the wait that newcomers made out of courtesy | That wait also held up callers of objects that could not leave. |
 
-An object has no number for its life, so a stub cannot tell [one that was made anew](../docs/known-issues/moved-call-in-a-new-object.md).
-A key beside the object, written as it comes home and deleted with it, would do. A borrower would need it too.
+## An object that is made anew
+
+A stub without the monitor went on in whatever object had its key. `StayingTest` showed that as a wrong answer.
+
+| option | verdict |
+| --- | --- |
+| A number in each state, or in the stored value's four spare bytes | It needs no protocol. But edits, patches, intents and brief visits all write those bytes, so the main job would pay |
+| A table in the primary's memory | A failover loses it, and must then fail every stub of the shard, perhaps an hour later |
+| A tombstone for each deletion | It grows with the deletions, for as long as a stub may live |
+| **A key beside the object, with the loan's term** | Chosen. Only objects that have left such a stub get one, once. A borrower asks the primary, by an ordinary operation |
+
+A deletion removes the key before anything else, whether or not the deletion is ever written. So one that is undone still fails the stubs.
+So does a crash of the primary before the key is saved. A holder's stubs and waiters that are in time need no key, so `bench peak` writes few.
 
 ## Rolling a fleet
 
-With the placer alone, 100 machines of four nodes took 15 turns, of 12 machines at first and fewer towards the end. No node led more than 10 shards, of a mean of 8.
-Each copy moved 1.2 times. A roll scatters the copies: the most partners of one node rose from 4 to 41. No roll of that size has been run on real machines.
+A drain gave each copy to the lightest node, and a node that came back was filled from the heaviest. So a roll scattered the copies.
+The figures are of the placer alone, with 100 machines of four nodes and 3,200 shards (`PlacerTest`).
+
+| | turns | most partners of a node | moves of each copy | most primaries, of a mean of 8 |
+| --- | --- | --- | --- | --- |
+| to the lightest node | 15, since ever more machines share a shard | 41, from 4 | 1.2 | 10 |
+| **and back home afterwards** | 11 | as before | 2.3 | 10 |
+
+Leaving the copies on the disk of the machine that restarts would move none. But its shards would have two copies meanwhile, and with an eighth of the fleet away about every second crash would stop some of them.
+The way home runs beside the next machines' drains, so it adds no step to a machine's turn.

@@ -9,30 +9,22 @@
 | read old elements in a loop over `Arrays.asList(array)` | the same | It goes on in the array |
 | got `UnsupportedOperationException` from a helper's `iterator.remove()` | only the shared class was searched for that call | It stays if its class passes an iterator on |
 
-The price is that a drain's deadline fails these threads. A loop over a map's values is common. It could move as the map and the keys that are left.
+A loop over a map's values or entries now moves as the map and its position.
 
-## Open, and seen on a cluster
+## Found later in the same review
 
-Each fails a thread with `ThreadFailedError`. The program is [a patch](../attempts/moving-probe.patch).
+| what | cause | now |
+| --- | --- | --- |
+| Undoing a hold that had moved failed the waiters that had a part of a changed field | The primary loaded only the held state, so the saved one had no `ObjectTable`, and `FieldRestorer` replaced every part | That table's objects go with the shared values |
+| A holder's frame outside the hold failed as it was resumed, if it had a part in a variable | All the holder's frames shared values, but the berth goes when the hold ends | It stays |
+| A record that a helper class compared by `==` was copied | Only the shared class was searched | So are the methods that it names, and theirs (`CodeInReach`) |
+| One dead waiter kept its object locked while any other object landed | One time of progress for the node | Only earlier landings count |
+| A deploy after an abandoned roll skipped the machines that were done | The notes had no date and no command | They count for the same command, for an hour |
+| A stub went on in an object that was made anew | [See there](../moving.md#an-object-that-is-made-anew) | It fails |
 
-- **Undoing a hold that has moved fails the waiters that have a part of a changed field.** With no move they go on, if their own part is unchanged.
-  `MovingFrames.landHeld` loads the held state, so the saved one has no `ObjectTable`, and `FieldRestorer` replaces every part. The cure is to send that table's objects among the shared values.
-- **A holder's frame that is outside the hold fails as it is resumed,** if it has a part in a variable. `A.outer` calls `B`, which calls the synchronized `A.inner`.
-  `MovingFrames.pack` lets all the holder's frames share, but the berth goes when the hold ends. Such a frame should stay.
-- **A method that is in `Weft.within` cannot unwind,** so it does not move.
+## Open
 
-## Open, by reading
-
-- `Lookalikes` searches only the shared class and its superclasses for `==`. A record that a helper class compares so, or that is the key of an `IdentityHashMap`, is still copied.
-  Likewise an iterator that is passed on as an `Object` may still be asked to remove.
-- A moved loop over a set or a queue throws no `ConcurrentModificationException`. Nor does one over a list that changes while the frame is a stub.
-- A waiter that comes after the usher's 2 s has a spurious wake-up only if it has no part in a variable. Otherwise it fails, since the berth is closed.
-- `lastProgressNanos` in `Landings` is one for the node. So one dead waiter keeps its object locked for as long as any other object lands.
-- `RollNotes` has no date and no command. A new deploy after an abandoned roll skips the machines that are done, says so in one line, and ends with "Every machine has been rolled."
-
-## Why `moved-call-in-a-new-object` stays
-
-A key beside the object is more than it seems. It must follow a return that a failover loses, and be read and deleted from a borrower.
-It must go when a hold or a transaction deletes the object and makes it anew, which writes no deletion. Backups, restores and the counts of objects must pass over it.
-A table in the primary's memory needs none of the last, but a failover loses it. Then either the bug is back, or all stubs of the shard must fail.
-Failing them is sound, since frames that had not moved would have died with that node. The judges of the simulation and of `weft check` would have to allow it.
+- `CodeInReach` does not find an override that is only called through its supertype. A record that only such a method compares by `==` is still copied.
+- A moved loop over a set or a queue throws no `ConcurrentModificationException`. Nor does one over a list that changes while the frame is a stub. Java does not promise one either.
+- A waiter that comes after the usher has given up fails if it has a part in a variable, since the berth is closed.
+- A frame that is older than a remote block of its own thread on the same object counts as inside that hold. With a part in a variable, it fails as it is resumed.

@@ -1,6 +1,5 @@
 package dev.weft.objects;
 
-import dev.weft.values.bytecode.ClassFiles;
 import dev.weft.values.reflect.Fields;
 import dev.weft.values.reflect.ShallowCopier;
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -15,6 +14,7 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.ListIterator;
+import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
@@ -25,8 +25,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Lets a frame move in the middle of a loop over one of the JDK's collections, whose iterator cannot be copied. */
 final class Cursors {
-    /** @param source a list or an array. That may have only the elements that are left */
-    record Cursor(Object source, int position) {}
+    /**
+     * @param source a list, a map or an array. An array may have only the elements that are left
+     * @param inMap null unless the source is a map
+     */
+    record Cursor(Object source, int position, MapCursors.@Nullable Place inMap) {
+        Cursor(Object source, int position) {
+            this(source, position, null);
+        }
+    }
 
     private static final ClassDesc ITERATOR = ClassDesc.of(Iterator.class.getName());
 
@@ -34,14 +41,14 @@ final class Cursors {
     private static final ClassValue<Boolean> MAY_EDIT = new ClassValue<>() {
         @Override
         protected Boolean computeValue(Class<?> type) {
-            return ClassFiles.chain(type).stream()
-                    .flatMap(model -> model.methods().stream())
-                    .flatMap(method -> ClassFiles.code(method).stream())
-                    .anyMatch(element -> element instanceof InvokeInstruction call
-                            && (call.owner().asInternalName().equals("java/util/ListIterator")
-                                    || call.typeSymbol().parameterList().contains(ITERATOR)
-                                    || (call.owner().asInternalName().equals("java/util/Iterator")
-                                            && call.name().equalsString("remove"))));
+            return CodeInReach.anyMatch(
+                    type,
+                    code -> code.stream()
+                            .anyMatch(element -> element instanceof InvokeInstruction call
+                                    && (call.owner().asInternalName().equals("java/util/ListIterator")
+                                            || call.typeSymbol().parameterList().contains(ITERATOR)
+                                            || (call.owner().asInternalName().equals("java/util/Iterator")
+                                                    && call.name().equalsString("remove")))));
         }
     };
 
@@ -84,6 +91,11 @@ final class Cursors {
         copier.copy(value, copy);
         copy.forEachRemaining(rest::add);
         for (Object field : inside) {
+            Cursor inMap =
+                    field instanceof Map<?, ?> map ? MapCursors.maybeOf(value, map, map.size() - rest.size()) : null;
+            if (inMap != null) {
+                return inMap;
+            }
             if (field instanceof List<?> list && list.iterator().getClass() == type) {
                 return value instanceof ListIterator && MAY_EDIT.get(user)
                         ? null

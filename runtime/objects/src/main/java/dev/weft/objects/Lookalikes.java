@@ -6,6 +6,7 @@ import dev.weft.values.bytecode.ClassFiles;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -21,10 +22,8 @@ final class Lookalikes {
     private static final ClassValue<Boolean> COMPARES_IDENTITIES = new ClassValue<>() {
         @Override
         protected Boolean computeValue(Class<?> type) {
-            return ClassFiles.chain(type).stream()
-                    .flatMap(model -> model.methods().stream())
-                    .map(ClassFiles::code)
-                    .anyMatch(code -> IntStream.range(1, code.size()).anyMatch(at -> comparesIdentities(code, at)));
+            return CodeInReach.anyMatch(
+                    type, code -> IntStream.range(1, code.size()).anyMatch(at -> comparesIdentities(code, at)));
         }
     };
 
@@ -43,6 +42,9 @@ final class Lookalikes {
 
     /** A comparison with a static does not count, since a constant arrives as itself. */
     private static boolean comparesIdentities(List<CodeElement> code, int at) {
+        if (code.get(at) instanceof InvokeInstruction call) {
+            return call.owner().asInternalName().equals("java/util/IdentityHashMap");
+        }
         return (is(code.get(at), Opcode.IF_ACMPEQ) || is(code.get(at), Opcode.IF_ACMPNE))
                 && !is(code.get(at - 1), Opcode.GETSTATIC);
     }

@@ -13,6 +13,7 @@ import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.SavedLocals;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.values.Values;
+import dev.weft.values.graph.ObjectTable;
 import dev.weft.values.reflect.Fields;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
@@ -21,14 +22,18 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,7 +110,7 @@ final class MovingFrames implements Moving {
 
     @Override
     public Packed pack(List<Frame> frames, Predicate<Frame> waits) throws Unmovable {
-        return pack(frames.getFirst().body(), frames, waits, null, new ArrayList<>());
+        return pack(frames.getFirst().body(), frames, waits, null, null, new ArrayList<>());
     }
 
     @Override
@@ -124,20 +129,31 @@ final class MovingFrames implements Moving {
         if (earlier != null) {
             shared.addAll(Arrays.asList(Objects.requireNonNull(((Shared) earlier).values)));
         }
-        return pack(body, frames, waits, Objects.requireNonNull(held.holder()), shared);
+        return pack(
+                body,
+                frames,
+                waits,
+                Objects.requireNonNull(held.holder()),
+                Objects.requireNonNull(held.state()),
+                shared);
     }
 
-    /** @param shared those values that must go with the state in any case. It is added to */
+    /**
+     * @param saved the state that an undoing of the hold would bring back, if there is a holder
+     * @param shared those values that must go with the state in any case. It is added to
+     */
     private Packed pack(
             Object body,
             List<Frame> frames,
             Predicate<Frame> waits,
             @Nullable ThreadSegment holder,
+            byte @Nullable [] saved,
             List<@Nullable Object> shared)
             throws Unmovable {
         boolean hasTransients = Identity.require(body).retention() != Retention.NOT_AT_ALL;
         IdentityHashMap<Object, Field> byValue = fieldsByValue(body);
-        Aliases aliases = new Aliases(values, body, frame -> frame.segment == holder || waits.test(frame));
+        Set<Frame> inHold = new HashSet<>();
+        Aliases aliases = new Aliases(values, body, frame -> inHold.contains(frame) || waits.test(frame));
         List<Variables> all = new ArrayList<>();
         List<PackedFrame> packed = new ArrayList<>();
         Frame current = null;
@@ -146,7 +162,11 @@ final class MovingFrames implements Moving {
                 current = frame;
                 requireMovable(frame, waits.test(frame), hasTransients);
                 all.add(Variables.of(frame, FrameBytes.objectsOf(frame.savedLocals()), byValue));
-                aliases.add(frame, all.getLast().values, what(frame));
+            }
+            inHold.addAll(inHold(holder, frames, all));
+            for (int i = 0; i < frames.size(); i++) {
+                current = frames.get(i);
+                aliases.add(current, all.get(i).values, what(current));
             }
             for (int i = 0; i < frames.size(); i++) {
                 current = frames.get(i);
@@ -160,11 +180,43 @@ final class MovingFrames implements Moving {
                 return new Packed(packed, Bytes.NONE);
             }
             Out out = new Out().bytes(aliases.state().bytes());
+            if (saved != null) {
+                out.bytes(shared.isEmpty() ? Bytes.NONE : addSavedParts(body, saved, shared));
+            }
             values.sequels().write(out, aliases.state(), shared.toArray(), "the variables of the waiters");
             return new Packed(packed, out.toBytes());
         } catch (RefusedError | RuntimeException | StackOverflowError e) {
             throw new Unmovable(current, e instanceof RefusedError ? "Weft " + e.getMessage() : "its copy threw " + e);
         }
+    }
+
+    /** The holder's frames, but for those that have called the one which took the monitor. They go on only after the hold has ended. */
+    private static List<Frame> inHold(@Nullable ThreadSegment holder, List<Frame> frames, List<Variables> variables) {
+        int first = IntStream.range(0, frames.size())
+                .filter(i -> frames.get(i).segment == holder
+                        && (methodOf(frames.get(i)).isSynchronized
+                                || variables.get(i).blocks() > 0))
+                .findFirst()
+                .orElse(0);
+        return frames.stream()
+                .skip(first)
+                .filter(frame -> frame.segment == holder)
+                .toList();
+    }
+
+    /**
+     * Adds the objects that the saved state was written from. With those an undoing keeps each part that has not changed, and so the threads that
+     * have it. Returns that state, or no bytes if its objects are not known.
+     */
+    private byte[] addSavedParts(Object body, byte[] saved, List<@Nullable Object> shared) {
+        Identity identity = Identity.require(body);
+        byte[] folded = values.folded(body, saved, identity.largeState());
+        ObjectTable table = identity.maybeTable(folded);
+        if (table == null) {
+            return Bytes.NONE;
+        }
+        shared.add(table.objects().stream().skip(1).toArray());
+        return folded;
     }
 
     private static void requireMovable(Frame frame, boolean waits, boolean hasTransients) throws Unmovable {
@@ -287,7 +339,17 @@ final class MovingFrames implements Moving {
         if (identity.type.callbacks.hasOnLoad()) {
             throw new IllegalStateException("its class now has an @OnLoad method");
         }
-        berth.values = values.sequels().read(in, Objects.requireNonNull(identity.maybeTable(state)));
+        byte[] saved = in.bytes();
+        @Nullable Object[] all = values.sequels().read(in, Objects.requireNonNull(identity.maybeTable(state)));
+        if (saved.length > 0) {
+            Object[] parts = (Object[]) Objects.requireNonNull(all[all.length - 1]);
+            identity.putTable(
+                    saved,
+                    ObjectTable.of(
+                            Stream.concat(Stream.of(body), Arrays.stream(parts)).toArray()));
+            all = Arrays.copyOf(all, all.length - 1);
+        }
+        berth.values = all;
         return new Held(body, berth);
     }
 

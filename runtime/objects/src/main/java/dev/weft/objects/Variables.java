@@ -12,6 +12,7 @@ import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -45,28 +46,46 @@ final class Variables {
     /** Where the variable is an iterator over the value. */
     private final int[] positions;
 
+    private final MapCursors.@Nullable Place[] inMaps;
+
     private Variables(int count) {
         values = new Object[count];
         kinds = new Kind[count];
         fields = new String[count];
         positions = new int[count];
+        inMaps = new MapCursors.Place[count];
     }
 
     /** @param byValue the body's saved fields, by the identity of what they hold */
     static Variables of(Frame frame, @Nullable Object[] objects, IdentityHashMap<Object, Field> byValue)
             throws Unmovable {
         Variables variables = new Variables(objects.length);
+        Cursors.@Nullable Cursor[] loops = new Cursors.Cursor[objects.length];
+        Arrays.setAll(
+                loops,
+                i -> objects[i] == null
+                        ? null
+                        : Cursors.maybeOf(objects[i], frame.body().getClass()));
         for (int i = 0; i < objects.length; i++) {
             Object value = objects[i];
-            Cursors.Cursor cursor =
-                    value == null ? null : Cursors.maybeOf(value, frame.body().getClass());
-            if (cursor != null && Arrays.stream(objects, 0, i).anyMatch(earlier -> earlier == value)) {
+            Cursors.Cursor cursor = value instanceof Map.Entry ? maybeEntryOf(loops, value) : loops[i];
+            if (loops[i] != null && Arrays.stream(objects, 0, i).anyMatch(earlier -> earlier == value)) {
                 throw new Unmovable(frame, "it has one iterator in two variables");
             }
             variables.positions[i] = cursor == null ? NO_CURSOR : cursor.position();
+            variables.inMaps[i] = cursor == null ? null : cursor.inMap();
             variables.set(i, frame, cursor == null ? value : cursor.source(), byValue);
         }
         return variables;
+    }
+
+    private static Cursors.@Nullable Cursor maybeEntryOf(Cursors.@Nullable Cursor[] loops, Object entry) {
+        return Arrays.stream(loops)
+                .filter(Objects::nonNull)
+                .map(loop -> MapCursors.maybeEntryOf(loop, entry))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
     }
 
     private void set(int i, Frame frame, @Nullable Object value, IdentityHashMap<Object, Field> byValue)
@@ -106,7 +125,11 @@ final class Variables {
         for (int i = 0; i < kinds.length; i++) {
             out.u8(kinds[i].ordinal())
                     .varint(positions[i] - NO_CURSOR)
-                    .string(Objects.requireNonNullElse(fields[i], ""));
+                    .string(Objects.requireNonNullElse(fields[i], ""))
+                    .bool(inMaps[i] != null);
+            if (inMaps[i] != null) {
+                inMaps[i].write(out);
+            }
         }
     }
 
@@ -116,6 +139,7 @@ final class Variables {
             variables.kinds[i] = KINDS[in.u8()];
             variables.positions[i] = in.count() + NO_CURSOR;
             variables.fields[i] = in.string();
+            variables.inMaps[i] = in.bool() ? MapCursors.Place.read(in) : null;
         }
         return variables;
     }
@@ -143,10 +167,15 @@ final class Variables {
                     yield Immutables.isImmutable(own) && Objects.equals(copies[i], own) ? own : copies[i];
                 }
             };
-            objects[i] =
-                    positions[i] == NO_CURSOR ? value : Cursors.iterator(Objects.requireNonNull(value), positions[i]);
+            objects[i] = positions[i] == NO_CURSOR
+                    ? value
+                    : cursorIn(Objects.requireNonNull(value), positions[i], inMaps[i]);
         }
         return objects;
+    }
+
+    private static Object cursorIn(Object source, int position, MapCursors.@Nullable Place inMap) {
+        return inMap == null ? Cursors.iterator(source, position) : MapCursors.in((Map<?, ?>) source, position, inMap);
     }
 
     private static @Nullable Field maybeField(Frame frame, @Nullable String name) {

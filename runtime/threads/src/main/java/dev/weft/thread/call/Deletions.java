@@ -18,8 +18,10 @@ public final class Deletions {
     private final Application app;
     private final Monitors monitors;
     private final Saves saves;
+    private final Lives lives;
 
-    public Deletions(Application app, Monitors monitors, Saves saves) {
+    public Deletions(Application app, Monitors monitors, Saves saves, Lives lives) {
+        this.lives = lives;
         this.app = app;
         this.monitors = monitors;
         this.saves = saves;
@@ -92,6 +94,9 @@ public final class Deletions {
     private boolean finish(ThreadSegment segment, ResidentObject resident, boolean inHold) {
         try {
             boolean existed = resident.existsFor(segment);
+            if (existed) {
+                lives.end(segment, resident);
+            }
             if (existed && !inHold) {
                 saves.delete(segment, resident);
             }

@@ -57,7 +57,9 @@ final class Keepers {
         }
         Awaited awaited = stub.isTails() ? new ForTails(outcome.reply()) : outcome;
         Outgoing call = calls.beginInner(
-                keeper, stub.object(), new Resumption(stub.frame(), stub.ownsHold(), stub.holds(), awaited).toBytes());
+                keeper,
+                stub.object(),
+                new Resumption(stub.frame(), stub.term(), stub.ownsHold(), stub.holds(), awaited).toBytes());
         call.handOver(stub.holds());
         return call;
     }

@@ -101,7 +101,9 @@ public final class MovedFrames {
             if (awaited != null) {
                 int holds = awaited instanceof Outcome ? stub.blocks() + (ownsHold ? 1 : 0) : 0;
                 call.handOver(holds);
-                call.goOnAs(new Resumption(stub.frame(), ownsHold, holds, awaited).toBytes(), stub.tailsAcceptedBy());
+                call.goOnAs(
+                        new Resumption(stub.frame(), frame.resident.term, ownsHold, holds, awaited).toBytes(),
+                        stub.tailsAcceptedBy());
             }
         } catch (ThreadFailedError e) {
             call.thrown = e;
@@ -129,7 +131,7 @@ public final class MovedFrames {
         int holds = stub.blocks() + (ownsHold(frame) ? 1 : 0);
         try {
             long nanos = monitors.depart(Objects.requireNonNull(open.wait), holds);
-            return new Waiting(frame.resident.term, stub.ticket(), holds, nanos);
+            return new Waiting(stub.ticket(), holds, nanos);
         } finally {
             try {
                 frames.finish(open);

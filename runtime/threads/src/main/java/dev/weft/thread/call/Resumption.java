@@ -9,11 +9,12 @@ import dev.weft.wire.Out;
  * The request of a call that goes on with a {@link dev.weft.thread.state.Stub}, in place of beginning a method. It finds its object as any
  * call does, and its reply is the method's.
  *
+ * @param term names the loan that has ended, and so the {@link dev.weft.thread.monitor.Landing} that expects a waiter
  * @param ownsHold whether the method is synchronized, so that its end leaves the monitor
  * @param holds how many entries on top of the call chain are the frame's, since its hold has moved with its object
  */
 @SuppressWarnings("ArrayRecordComponent") // never compared
-public record Resumption(byte[] frame, boolean ownsHold, int holds, Awaited awaited) {
+public record Resumption(byte[] frame, int term, boolean ownsHold, int holds, Awaited awaited) {
     /** It stands where other requests have the hash of a method's name. */
     private static final long ID = 0x5E5B_17A9_C3D2_6F84L;
 
@@ -27,11 +28,10 @@ public record Resumption(byte[] frame, boolean ownsHold, int holds, Awaited awai
     /**
      * It waits on its object.
      *
-     * @param term names the loan that has ended, and so the {@link dev.weft.thread.monitor.Landing} that expects the ticket
      * @param holds how often it has entered the monitor
      * @param nanos the rest of its limit, or 0 for none
      */
-    public record Waiting(int term, int ticket, int holds, long nanos) implements Awaited {}
+    public record Waiting(int ticket, int holds, long nanos) implements Awaited {}
 
     /** There is no frame, but the {@link dev.weft.thread.message.Travel} of tails that a keeper has had. Their call has ended with this reply. */
     @SuppressWarnings("ArrayRecordComponent") // never compared
@@ -46,20 +46,21 @@ public record Resumption(byte[] frame, boolean ownsHold, int holds, Awaited awai
         in.skip(Long.BYTES);
         return new Resumption(
                 in.bytes(),
+                in.count(),
                 in.bool(),
                 in.count(),
                 switch (in.u8()) {
                     case 0 -> new Outcome(Ref.read(in), in.bytes());
-                    case 1 -> new Waiting(in.count(), in.count(), in.count(), in.varint());
+                    case 1 -> new Waiting(in.count(), in.count(), in.varint());
                     default -> new ForTails(in.bytes());
                 });
     }
 
     public byte[] toBytes() {
-        Out out = new Out().i64(ID).bytes(frame).bool(ownsHold).varint(holds);
+        Out out = new Out().i64(ID).bytes(frame).varint(term).bool(ownsHold).varint(holds);
         switch (awaited) {
-            case Waiting(int term, int ticket, int holds, long nanos) ->
-                out.u8(1).varint(term).varint(ticket).varint(holds).varint(nanos);
+            case Waiting(int ticket, int holds, long nanos) ->
+                out.u8(1).varint(ticket).varint(holds).varint(nanos);
             case Outcome(Ref callee, byte[] reply) -> {
                 callee.write(out.u8(0));
                 out.bytes(reply);

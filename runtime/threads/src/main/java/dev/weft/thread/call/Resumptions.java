@@ -36,6 +36,7 @@ public final class Resumptions {
     private final Invocations invocations;
     private final Calls calls;
     private final Journeys journeys;
+    private final Lives lives;
 
     /** Guarded by the loop lock. */
     private final Map<Ref, Landing> landings = new HashMap<>();
@@ -47,7 +48,9 @@ public final class Resumptions {
             Entries entries,
             Invocations invocations,
             Calls calls,
-            Journeys journeys) {
+            Journeys journeys,
+            Lives lives) {
+        this.lives = lives;
         this.journeys = journeys;
         this.app = app;
         this.residents = residents;
@@ -98,7 +101,9 @@ public final class Resumptions {
 
     static void fail(Route call, Throwable thrown) {
         Throwable cause = thrown instanceof BodyMaker.Thrown ? thrown.getCause() : thrown;
-        String why = thrown instanceof Entries.Absent ? "the object has been deleted" : String.valueOf(cause);
+        String why = thrown instanceof Entries.Absent
+                ? "the object has been deleted, or has lost its new node just as it came"
+                : String.valueOf(cause);
         try (var _ = call.segment.loop().lock()) {
             call.segment.kill("its call in " + call.ref + " has moved, and could not be resumed: " + why);
         }
@@ -107,13 +112,16 @@ public final class Resumptions {
     private void prepare(Route call, Resumption request) {
         ThreadSegment segment = call.segment;
         Frame frame = enter(call);
+        Landing landing = request.awaited() instanceof Waiting ? landingOf(frame, request.term()) : null;
+        if (landing == null) {
+            requireSameObject(frame, request);
+        }
         Ref callee = request.awaited() instanceof Outcome outcome ? outcome.callee() : null;
         Calls.Outgoing open = callee == null
                 ? calls.begin(segment, Op.WAIT, call.ref, Reply.EMPTY)
                 : calls.begin(segment, Op.INVOKE, callee, Reply.EMPTY);
         open.canUnwind = call.canUnwind;
         try {
-            Landing landing = request.awaited() instanceof Waiting waiting ? landingOf(frame, waiting) : null;
             app.invoking()
                     .moving()
                     .unpack(
@@ -137,6 +145,16 @@ public final class Resumptions {
         }
         call.isSynchronized = request.ownsHold();
         call.holds = request.ownsHold();
+    }
+
+    /** An usher keeps a waiter's object from being deleted, and a hold does so for all but its own thread. */
+    private void requireSameObject(Frame frame, Resumption request) {
+        boolean isSame = request.holds() > 0
+                ? !frame.resident.isDeletedInHold()
+                : lives.goesBackTo(frame.segment, frame.resident, request.term());
+        if (!isSame) {
+            throw new Entries.Absent();
+        }
     }
 
     /** An object that has been deleted is not made anew for a stub. */
@@ -167,12 +185,10 @@ public final class Resumptions {
         }
     }
 
-    private @Nullable Landing landingOf(Frame frame, Waiting waiting) {
+    private @Nullable Landing landingOf(Frame frame, int term) {
         try (var _ = frame.segment.loop().lock()) {
             Landing landing = landings.get(frame.ref());
-            return landing != null && landing.resident == frame.resident && landing.term == waiting.term()
-                    ? landing
-                    : null;
+            return landing != null && landing.resident == frame.resident && landing.term == term ? landing : null;
         }
     }
 

@@ -29,10 +29,10 @@ public record Splice(long keeper, int keepersDepth, int from, CallChain chain, O
      * @param object for tails, the one whose owner is to finish them
      * @param frame for tails, their {@link dev.weft.thread.message.Travel}
      * @param holds how many entries of the call chain the frame has made, all for its own object's monitor
-     * @param ownsHold see {@link Resumption}
+     * @param ownsHold see {@link Resumption}, as for the term
      */
     @SuppressWarnings("ArrayRecordComponent") // never compared
-    public record KeptStub(Ref object, byte[] frame, int holds, boolean ownsHold, boolean isTails) {}
+    public record KeptStub(Ref object, byte[] frame, int term, int holds, boolean ownsHold, boolean isTails) {}
 
     public static Splice read(In in) {
         Splice splice = new Splice(
@@ -43,7 +43,7 @@ public record Splice(long keeper, int keepersDepth, int from, CallChain chain, O
                 new OpenCall(in.varint(), in.count(), in.varint(), Ref.read(in), in.bytes()),
                 new ArrayList<>());
         for (int left = in.count(); left > 0; left--) {
-            splice.stubs.add(new KeptStub(Ref.read(in), in.bytes(), in.count(), in.bool(), in.bool()));
+            splice.stubs.add(new KeptStub(Ref.read(in), in.bytes(), in.count(), in.count(), in.bool(), in.bool()));
         }
         return splice;
     }
@@ -55,7 +55,11 @@ public record Splice(long keeper, int keepersDepth, int from, CallChain chain, O
         out.bytes(call.request).varint(stubs.size());
         for (KeptStub stub : stubs) {
             stub.object.write(out);
-            out.bytes(stub.frame).varint(stub.holds).bool(stub.ownsHold).bool(stub.isTails);
+            out.bytes(stub.frame)
+                    .varint(stub.term)
+                    .varint(stub.holds)
+                    .bool(stub.ownsHold)
+                    .bool(stub.isTails);
         }
     }
 }

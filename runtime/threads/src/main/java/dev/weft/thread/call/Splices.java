@@ -75,7 +75,12 @@ public final class Splices {
                 route = (Route) frame.operation();
                 Stub stub = frame.resident.loan().stubOf(frame);
                 stubs.add(new KeptStub(
-                        frame.ref(), stub.frame(), stub.blocks() + (route.holds ? 1 : 0), route.holds, false));
+                        frame.ref(),
+                        stub.frame(),
+                        frame.resident.term,
+                        stub.blocks() + (route.holds ? 1 : 0),
+                        route.holds,
+                        false));
                 frames.add(frame);
                 frame = frame.outer;
             } else {
@@ -96,7 +101,7 @@ public final class Splices {
         if (!tails.isEmpty()) {
             Out travel = new Out();
             journeys.travelOf(Objects.requireNonNull(call.journey), 0).write(travel);
-            visit.stubs.add(new KeptStub(tails.getFirst().object(), travel.toBytes(), 0, false, true));
+            visit.stubs.add(new KeptStub(tails.getFirst().object(), travel.toBytes(), 0, 0, false, true));
         }
         Outgoing open = (Outgoing) Objects.requireNonNull(segment.outcall());
         OpenCall was = open.edits.spliced;

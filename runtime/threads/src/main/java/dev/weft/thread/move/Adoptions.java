@@ -4,6 +4,7 @@ import dev.weft.thread.api.Application;
 import dev.weft.thread.api.Moving;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.call.BodyMaker;
+import dev.weft.thread.call.Lives;
 import dev.weft.thread.edit.ChainEdits;
 import dev.weft.thread.fencing.Fencing;
 import dev.weft.thread.jvm.OutOfMemory;
@@ -45,6 +46,7 @@ final class Adoptions {
     private final Fencing fencing;
     private final ChainEdits edits;
     private final Landings landings;
+    private final Lives lives;
 
     private final ArrayDeque<Offered> queue = new ArrayDeque<>();
     private boolean hasLoader;
@@ -60,6 +62,7 @@ final class Adoptions {
         bodies = parts.bodies();
         fencing = parts.fencing();
         edits = parts.edits();
+        lives = parts.lives();
         this.landings = landings;
     }
 
@@ -130,6 +133,9 @@ final class Adoptions {
                 : null;
         if (resident == null) {
             return false;
+        }
+        if (offer.hasCallers() || offer.waiters() > 0) {
+            lives.mark(resident.shard, offer.ref(), offer.term());
         }
         bodies.finish(resident, held.body());
         ThreadSegment holder = segmentFor(offer, known);

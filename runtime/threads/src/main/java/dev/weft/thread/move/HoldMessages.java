@@ -37,6 +37,7 @@ public final class HoldMessages {
      * @param chain the thread's call chain up to the hold
      * @param term names the loan
      * @param followed the object's open records
+     * @param hasCallers see {@link Landings#note}
      * @param shared the state with the hold's changes, and the values that lead into it
      */
     public record Offer(
@@ -47,6 +48,7 @@ public final class HoldMessages {
             int term,
             Hold hold,
             byte[] followed,
+            boolean hasCallers,
             int waiters,
             byte[] shared)
             implements Message {
@@ -61,6 +63,7 @@ public final class HoldMessages {
                     in.count(),
                     Hold.read(in),
                     in.bytes(),
+                    in.bool(),
                     in.count(),
                     in.bytes());
         }
@@ -72,7 +75,7 @@ public final class HoldMessages {
             chain.write(out);
             ref.write(out);
             hold.write(out.varint(term));
-            out.bytes(followed).varint(waiters).bytes(shared);
+            out.bytes(followed).bool(hasCallers).varint(waiters).bytes(shared);
         }
     }
 

@@ -5,9 +5,11 @@ import dev.weft.thread.api.Application;
 import dev.weft.thread.api.Moving;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.call.Lives;
 import dev.weft.thread.call.Resumptions;
 import dev.weft.thread.call.SynchronizedBlocks;
 import dev.weft.thread.lifecycle.Origin;
+import dev.weft.thread.message.Reply;
 import dev.weft.thread.monitor.Landing;
 import dev.weft.thread.monitor.Monitors;
 import dev.weft.thread.resident.ResidentObjects;
@@ -27,40 +29,50 @@ final class Landings {
     private final ResidentObjects residents;
     private final Monitors monitors;
     private final Origin origin;
+    private final Lives lives;
     private final SynchronizedBlocks blocks;
     private final Resumptions resumptions;
 
     /** When a waiter last came for any object. A node that is behind takes long over thousands. */
     private long lastProgressNanos;
 
-    Landings(
-            LocalMember local,
-            Application app,
-            ResidentObjects residents,
-            Monitors monitors,
-            Origin origin,
-            SynchronizedBlocks blocks,
-            Resumptions resumptions) {
-        this.local = local;
-        this.app = app;
-        this.residents = residents;
-        this.monitors = monitors;
-        this.origin = origin;
+    /** How many landings have begun, and the number of the one that this waiter came for. */
+    private long begun;
+
+    private long lastWithProgress;
+
+    Landings(MoveParts parts, SynchronizedBlocks blocks, Resumptions resumptions) {
+        local = parts.local();
+        app = parts.app();
+        residents = parts.residents();
+        monitors = parts.monitors();
+        origin = parts.origin();
+        lives = parts.lives();
         this.blocks = blocks;
         this.resumptions = resumptions;
     }
 
-    /** What a borrower sends home with an object. */
-    static byte[] note(int waiters, byte[] shared) {
-        return new Out().varint(waiters).bytes(shared).toBytes();
+    /**
+     * What a borrower sends home with an object.
+     *
+     * @param hasCallers whether it leaves a stub that neither waits nor holds the monitor
+     */
+    static byte[] note(boolean hasCallers, int waiters, byte[] shared) {
+        return hasCallers || waiters > 0
+                ? new Out().bool(hasCallers).varint(waiters).bytes(shared).toBytes()
+                : Reply.EMPTY;
     }
 
     /** The loan of that term has just ended, and nobody has used the object since. Under the lock. */
     void land(Ref ref, int shard, int term, byte[] note) {
         In in = new In(note);
+        boolean hasCallers = in.bool();
         int waiters = in.count();
         byte[] shared = in.bytes();
-        ResidentObject resident = residents.get(ref) == null ? residents.open(ref, shard) : null;
+        ResidentObject resident = waiters > 0 && residents.get(ref) == null ? residents.open(ref, shard) : null;
+        if (hasCallers || resident == null || resident.isInDoubt()) {
+            lives.mark(shard, ref, term);
+        }
         if (resident == null || resident.isInDoubt()) {
             return;
         }
@@ -102,6 +114,9 @@ final class Landings {
             blocks.enter(usher, landing.resident.ref);
             try {
                 usher.await(new Patience(usher, landing));
+                if (landing.missing() > 0) {
+                    lives.mark(usher, landing.resident, landing.term);
+                }
             } finally {
                 blocks.exit(usher, landing.resident.ref);
             }
@@ -121,6 +136,8 @@ final class Landings {
         private final ThreadSegment usher;
         private final Landing landing;
         private int missing = Integer.MAX_VALUE;
+        private long number;
+        private long sinceNanos;
 
         Patience(ThreadSegment usher, Landing landing) {
             this.usher = usher;
@@ -129,11 +146,18 @@ final class Landings {
 
         @Override
         public boolean getAsBoolean() {
+            number = number == 0 ? ++begun : number;
             if (landing.missing() < missing) {
+                sinceNanos = local.loop.nanoTime();
+                if (missing != Integer.MAX_VALUE) {
+                    lastProgressNanos = sinceNanos;
+                    lastWithProgress = number;
+                }
                 missing = landing.missing();
-                lastProgressNanos = local.loop.nanoTime();
+            } else if (lastWithProgress < number && lastProgressNanos - sinceNanos > 0) {
+                sinceNanos = lastProgressNanos; // waiters come about in the order of their objects
             }
-            boolean isOver = missing == 0 || usher.wakeAt(lastProgressNanos + PATIENCE_NANOS);
+            boolean isOver = missing == 0 || usher.wakeAt(sinceNanos + PATIENCE_NANOS);
             if (isOver) {
                 landing.end();
             }

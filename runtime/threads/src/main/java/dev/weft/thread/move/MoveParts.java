@@ -3,6 +3,7 @@ package dev.weft.thread.move;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.call.BodyMaker;
+import dev.weft.thread.call.Lives;
 import dev.weft.thread.edit.ChainEdits;
 import dev.weft.thread.fencing.Fencing;
 import dev.weft.thread.lifecycle.Origin;
@@ -24,4 +25,5 @@ public record MoveParts(
         Origin origin,
         BodyMaker bodies,
         Fencing fencing,
-        ChainEdits edits) {}
+        ChainEdits edits,
+        Lives lives) {}

@@ -12,7 +12,6 @@ import dev.weft.thread.edit.Edit;
 import dev.weft.thread.edit.HoldMove;
 import dev.weft.thread.lifecycle.Origin;
 import dev.weft.thread.message.CallChain;
-import dev.weft.thread.message.Reply;
 import dev.weft.thread.move.Destinations.Destination;
 import dev.weft.thread.move.Destinations.Sample;
 import dev.weft.thread.resident.Loans;
@@ -461,6 +460,7 @@ public final class Movers {
         waiters.forEach(waiter -> tickets.put(waiter, tickets.size()));
         Map<Frame, Stub> stubs = new HashMap<>();
         Frame edited = null;
+        boolean hasCallers = false;
         for (int i = 0; i < frames.size(); i++) {
             Frame frame = frames.get(i);
             Moving.PackedFrame bytes = packed.frames().get(i);
@@ -469,6 +469,7 @@ public final class Movers {
                 refuse(move, frame, "it waits on a monitor that another of its frames has taken");
                 return false;
             }
+            hasCallers |= holds == 0;
             edited = destinations.accepts(destination, new Sample(resident.ref, bytes.bytes())) ? edited : frame;
             int ticket = Obstacle.waits(frame) ? Objects.requireNonNull(tickets.get(frame.segment)) : Stub.NO_TICKET;
             stubs.put(frame, new Stub(bytes.bytes(), bytes.blocks(), ticket, tailsAcceptedBy(destination, frame)));
@@ -481,16 +482,21 @@ public final class Movers {
             return false;
         }
         if (move.edit != null) {
-            return tryToOffer(move, move.edit, destination, packed, stubs);
+            return tryToOffer(move, move.edit, destination, packed, stubs, hasCallers);
         }
         residents.forget(resident);
-        loans.giveBack(resident, waiters.isEmpty() ? Reply.EMPTY : Landings.note(waiters.size(), packed.shared()));
+        loans.giveBack(resident, Landings.note(hasCallers, waiters.size(), packed.shared()));
         left(resident, stubs);
         return true;
     }
 
     private boolean tryToOffer(
-            Move move, Edit edit, Destination destination, Moving.Packed packed, Map<Frame, Stub> stubs) {
+            Move move,
+            Edit edit,
+            Destination destination,
+            Moving.Packed packed,
+            Map<Frame, Stub> stubs,
+            boolean hasCallers) {
         ResidentObject resident = move.resident;
         HoldMove hold = HoldMove.maybePlan(edit.segment, resident, edit.chain(), destination.member);
         if (hold == null) {
@@ -499,11 +505,12 @@ public final class Movers {
         }
         return destination.member != local.self
                 && !local.isGone(destination.member)
-                && offers.tryToOffer(edit, hold, resident, packed.shared(), () -> left(resident, stubs), whyNot -> {
-                    if (!whyNot.isEmpty()) {
-                        refuse(move, null, whyNot);
-                    }
-                });
+                && offers.tryToOffer(
+                        edit, hold, resident, hasCallers, packed.shared(), () -> left(resident, stubs), whyNot -> {
+                            if (!whyNot.isEmpty()) {
+                                refuse(move, null, whyNot);
+                            }
+                        });
     }
 
     /** Those that wait or queue set out after the object. */

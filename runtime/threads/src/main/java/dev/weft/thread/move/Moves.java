@@ -27,8 +27,7 @@ public final class Moves {
         splicer = new Splicer(parts, pins, destinations);
         offers = new Offers(parts, splicer);
         movers = new Movers(parts, destinations, pins, offers);
-        Landings landings = new Landings(
-                parts.local(), parts.app(), parts.residents(), parts.monitors(), parts.origin(), blocks, resumptions);
+        Landings landings = new Landings(parts, blocks, resumptions);
         adoptions = new Adoptions(parts, landings);
         parts.loans().moveObjectsBy(movers::borrowed, landings::land);
     }

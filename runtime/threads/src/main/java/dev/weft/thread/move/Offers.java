@@ -68,7 +68,13 @@ final class Offers {
 
     /** The holder's head is pinned for the edit. Returns whether the offer has left; one of the two actions then runs later. */
     boolean tryToOffer(
-            Edit edit, HoldMove move, ResidentObject resident, byte[] shared, Runnable left, Consumer<String> stays) {
+            Edit edit,
+            HoldMove move,
+            ResidentObject resident,
+            boolean hasCallers,
+            byte[] shared,
+            Runnable left,
+            Consumer<String> stays) {
         ThreadSegment holder = edit.segment;
         byte[] followed = sets.encode(resident.deps(), RecordSets.LARGE_BOUND);
         if (followed == null) {
@@ -93,6 +99,7 @@ final class Offers {
                         resident.term,
                         new Hold(resident.token(), marks, resident.wasHolderNotified()),
                         followed,
+                        hasCallers,
                         resident.waiterCount(),
                         shared));
         return true;

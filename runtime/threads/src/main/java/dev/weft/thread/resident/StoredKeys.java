@@ -22,8 +22,8 @@ public final class StoredKeys {
         return !WakeUpKey.isOne(key) && !TransactionKeys.isOne(key) && !SubmissionKeys.isOne(key) && !isOfTheShard(key);
     }
 
-    /** Whether it is one of the {@link #MARKS}, or notes deletions. No backup has it. */
+    /** Whether it is one of the {@link #MARKS} or a {@link LifeMark}, or notes deletions. No backup has it. */
     public static boolean isOfTheShard(Ref key) {
-        return MARKS.contains(key) || DeletedKeys.isBlock(key);
+        return MARKS.contains(key) || DeletedKeys.isBlock(key) || LifeMark.isOne(key);
     }
 }

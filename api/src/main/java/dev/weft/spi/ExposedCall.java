@@ -7,6 +7,7 @@ import dev.weft.Weft;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.time.Duration;
+import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param kind tells its request from all others, and names it for people
  * @param timeoutMillis from its acceptance, or {@link #NO_TIMEOUT}
+ * @param mustExist whether it may not make its object
  */
 @SuppressWarnings("ArrayRecordComponent") // never compared
 public record ExposedCall(
@@ -25,7 +27,8 @@ public record ExposedCall(
         String method,
         Class<?>[] parameters,
         @Nullable Object[] arguments,
-        long timeoutMillis)
+        long timeoutMillis,
+        boolean mustExist)
         implements Callable<@Nullable Object> {
     public static final long NO_TIMEOUT = Long.MAX_VALUE;
 
@@ -42,7 +45,8 @@ public record ExposedCall(
     public ExposedCall after(long millis) {
         return timeoutMillis == NO_TIMEOUT
                 ? this
-                : new ExposedCall(kind, target, method, parameters, arguments, timeoutMillis - Math.max(0, millis));
+                : new ExposedCall(
+                        kind, target, method, parameters, arguments, timeoutMillis - Math.max(0, millis), mustExist);
     }
 
     /** Throws {@link RefusedError} if this version of the class does not expose the method. */
@@ -68,6 +72,10 @@ public record ExposedCall(
     public @Nullable Object call() throws Exception {
         if (timeoutMillis <= 0) {
             throw new TimedOut("its limit had passed before its attempt began");
+        }
+        if (mustExist && !Weft.exists(target.getClass(), Weft.keyOf(target))) {
+            throw new NoSuchElementException(target.getClass().getSimpleName() + "[" + Weft.keyOf(target)
+                    + "] has been deleted since the call was accepted");
         }
         return invoke(target, find(), arguments, timeoutMillis == NO_TIMEOUT ? null : Duration.ofMillis(timeoutMillis));
     }

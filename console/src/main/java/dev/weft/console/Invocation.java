@@ -184,7 +184,8 @@ record Invocation(
                 target.method().getName(),
                 target.method().getParameterTypes(),
                 arguments,
-                timeout == null ? ExposedCall.NO_TIMEOUT : timeout.toMillis());
+                timeout == null ? ExposedCall.NO_TIMEOUT : timeout.toMillis(),
+                mustExist);
     }
 
     /** Reads them from the body's text, since its tree has already turned each number into one kind. */

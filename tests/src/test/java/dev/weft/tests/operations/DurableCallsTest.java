@@ -89,6 +89,18 @@ class DurableCallsTest {
         }
     }
 
+    @Shared
+    public static class Pass {
+        @Exposed
+        public void make() {}
+
+        @Exposed
+        public void useUpAndEnter(Bay bay) throws InterruptedException {
+            Weft.delete(Pass.class, Weft.keyOf(this));
+            bay.await(new Load("own", 1));
+        }
+    }
+
     @BeforeAll
     static void start() throws InterruptedException {
         cluster = TestCluster.start("durable-calls", ClusterSpec.of(3, List.of(APP)));
@@ -156,6 +168,20 @@ class DurableCallsTest {
         weft("kill", attempt);
         awaitEntries("west", 2);
         assertThat(weft("stack", "load-4")).contains("attempt 2 of load-4", "Bay.await");
+    }
+
+    @Test
+    void aLaterAttemptDoesNotMakeAnObjectThatMustExist() throws Exception {
+        web.run(Web.callOf(Pass.class, "day", "make"));
+        String options = "{\"durable\": true, \"mustExist\": true,";
+        web.call(
+                "load-6",
+                0,
+                options + Web.callOf(Pass.class, "day", "useUpAndEnter", "gate").substring(1));
+        awaitEntries("gate", 1);
+        weft("kill", web.get("v1/threads/load-6").json().at("/thread/attempt").asString());
+
+        assertThat(web.get("v1/calls/load-6?wait=60").text()).contains("\"threw\"", "Pass[day] has been deleted");
     }
 
     @Test

@@ -110,7 +110,8 @@ class InProcessSubmissionsTest {
                             "failOnceWhen",
                             new Class<?>[] {Box.class},
                             arguments,
-                            hour));
+                            hour,
+                            false));
             gate.awaitCount(1);
             session.advanceTimers(Duration.ofHours(2));
             gate.add(1);

@@ -188,7 +188,12 @@ final class Runner {
 
     void viewChanged() {
         if (!running.isEmpty()) {
+            boolean wasDrained = isDrained;
             isDrained = local.view().shards().isDraining(local.self);
+            if (wasDrained && !isDrained) {
+                running.values()
+                        .forEach(attempt -> attempt.unwantedSinceNanos = 0); // a later drain gives them their time anew
+            }
             emptyIfDrained();
         }
     }

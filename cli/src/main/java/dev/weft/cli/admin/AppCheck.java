@@ -143,7 +143,10 @@ final class AppCheck {
         try {
             return step.get();
         } catch (RefusedError | RuntimeException | LinkageError e) {
-            throw new UserError("nothing was changed, because the new code cannot take over " + ref + ": " + why(e), e);
+            throw new UserError(
+                    "nothing was changed, because the new code cannot take over " + Console.plain(ref.toString()) + ": "
+                            + why(e),
+                    e);
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.weft.cli.admin;
 
 import dev.weft.RefusedError;
+import dev.weft.cli.common.Console;
 import dev.weft.local.UserError;
 import dev.weft.objects.ObjectSpace;
 import dev.weft.thread.api.LogEntry;
@@ -63,8 +64,8 @@ final class SubmissionCheck {
             resaved = after.application().tasks().resave(entry);
         } catch (RefusedError | RuntimeException | LinkageError e) {
             throw new UserError(
-                    "nothing was changed, because the new code cannot take over the submission " + id + ": "
-                            + AppCheck.why(e) + "\nOr let that submission end first.",
+                    "nothing was changed, because the new code cannot take over the submission " + Console.plain(id)
+                            + ": " + AppCheck.why(e) + "\nOr let that submission end first.",
                     e);
         }
         if (!Arrays.equals(resaved.ending().bytes(), entry.ending().bytes())) {

@@ -3,7 +3,6 @@ package dev.weft.console;
 import dev.weft.config.ClusterConfig;
 import dev.weft.config.Credentials;
 import dev.weft.config.HttpTokens;
-import dev.weft.inspect.CallTime;
 import dev.weft.inspect.RecentCalls;
 import dev.weft.inspect.ThreadState;
 import dev.weft.member.MemberOptions;
@@ -11,10 +10,10 @@ import dev.weft.model.Address;
 import dev.weft.survey.Deadlocks;
 import dev.weft.survey.Intervention;
 import dev.weft.survey.LockList;
-import dev.weft.survey.SlowCalls;
 import dev.weft.survey.StitchedStack;
 import dev.weft.survey.Surveyor;
 import dev.weft.survey.ThreadList;
+import dev.weft.survey.TimeReport;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -204,10 +203,9 @@ public final class ConsoleServer implements AutoCloseable {
 
     private Response slow(Request request) throws InterruptedException {
         String by = request.text("by");
-        CallTime.Rank rank = by.isEmpty() ? CallTime.Rank.OWN : CallTime.Rank.parse(by);
         int minutes = request.number("minutes", 5, RecentCalls.MINUTES);
         int limit = request.number("limit", 10, ThreadList.MAX_LIMIT);
-        return Response.json(SlowCalls.of(surveyor.begin(), rank, minutes, limit));
+        return Response.json(TimeReport.of(surveyor, by.isEmpty() ? "own" : by, minutes, limit));
     }
 
     private Response threads(Request request) throws InterruptedException {

@@ -7,6 +7,7 @@ import dev.weft.inspect.Vitals;
 import dev.weft.membership.protocol.ClusterStatus;
 import dev.weft.membership.protocol.Profile;
 import dev.weft.placement.Health;
+import dev.weft.placement.Speed;
 import dev.weft.survey.Coverage;
 import dev.weft.survey.Survey;
 import java.util.HashMap;
@@ -42,6 +43,8 @@ record Overview(
             String role,
             String machine,
             boolean draining,
+            boolean slow,
+            boolean behind,
             int serves,
             @Nullable Map<String, Long> metrics) {}
 
@@ -66,6 +69,8 @@ record Overview(
                         role(member.profile()),
                         member.profile().machine(),
                         member.draining(),
+                        member.speed() == Speed.SLOW,
+                        member.speed() == Speed.BEHIND,
                         member.primaries(),
                         metrics.get(member.incarnation())))
                 .toList();

@@ -9,6 +9,7 @@ import dev.weft.membership.client.AdminException;
 import dev.weft.membership.protocol.ClusterStatus;
 import dev.weft.membership.protocol.ClusterStatus.MemberInfo;
 import dev.weft.membership.protocol.Profile;
+import dev.weft.placement.Speed;
 import dev.weft.survey.Survey;
 import dev.weft.survey.Surveyor;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -127,6 +128,8 @@ final class Prometheus {
             }
         }
         families.add(up.build());
+        addSpeed("weft_slow", "1 while the node's time is withheld, and others lead its shards.", Speed.SLOW, listed);
+        addSpeed("weft_behind", "1 while it has more work than it can do, and is relieved.", Speed.BEHIND, listed);
         for (Metric metric : Metric.values()) {
             families.add(metric.isCounter() ? counter(metric) : gauge(metric));
         }
@@ -138,6 +141,17 @@ final class Prometheus {
             methods.add(Objects.requireNonNull(labelsOf.get(answer.member())), answer.row());
         }
         families.addAll(methods.families());
+    }
+
+    /** This is the controllers' word, so it is there even if the node does not answer. */
+    private void addSpeed(String name, String help, Speed speed, List<MemberInfo> listed) {
+        GaugeSnapshot.Builder family = GaugeSnapshot.builder().name(name).help(help);
+        for (MemberInfo member : listed) {
+            if (member.profile().isNode()) {
+                family.dataPoint(new GaugeDataPointSnapshot(member.speed() == speed ? 1 : 0, labels(member), null));
+            }
+        }
+        families.add(family.build());
     }
 
     /** Clients may share a name, so only the incarnation keeps a series to one process. */

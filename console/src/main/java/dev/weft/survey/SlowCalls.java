@@ -21,7 +21,8 @@ import java.util.function.BinaryOperator;
  * @param slowest at most one call for each method of each object
  */
 public record SlowCalls(
-        String by, int minutes, List<Method> methods, List<Busy> busiest, List<Call> slowest, Coverage coverage) {
+        String by, int minutes, List<Method> methods, List<Busy> busiest, List<Call> slowest, Coverage coverage)
+        implements TimeReport {
     /** The least share for which an object is listed. */
     private static final int BUSY_PERCENT = 5;
 
@@ -62,9 +63,7 @@ public record SlowCalls(
 
     public static SlowCalls of(Survey survey, CallTime.Rank by, int minutes, int limit) throws InterruptedException {
         ThreadList.requireLimit(limit);
-        if (minutes < 1 || minutes > RecentCalls.MINUTES) {
-            throw new IllegalArgumentException("minutes takes 1 to " + RecentCalls.MINUTES + ", not " + minutes);
-        }
+        requireMinutes(minutes);
         List<From<RecentCalls>> answers = survey.askAll(new Query.Recent(minutes, by), RecentCalls::read);
         Map<MethodName, RecentCalls.Method> sums = new HashMap<>();
         for (From<RecentCalls> answer : answers) {
@@ -77,6 +76,12 @@ public record SlowCalls(
                 busiest(answers, sums, by, limit),
                 slowest(survey, answers, by, limit),
                 survey.coverage());
+    }
+
+    static void requireMinutes(int minutes) {
+        if (minutes < 1 || minutes > RecentCalls.MINUTES) {
+            throw new IllegalArgumentException("minutes takes 1 to " + RecentCalls.MINUTES + ", not " + minutes);
+        }
     }
 
     private static List<Method> methods(Map<MethodName, RecentCalls.Method> sums, CallTime.Rank by, int limit) {

@@ -4,12 +4,14 @@ import dev.weft.config.ClusterConfig;
 import dev.weft.local.os.ProcessStat;
 import dev.weft.membership.Restoration;
 import dev.weft.placement.Location;
+import dev.weft.placement.Speed;
 import dev.weft.weave.AppCode;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -241,6 +243,16 @@ public final class LocalCluster implements AutoCloseable {
     public Optional<String> whyNotReady() {
         try (Readiness readiness = new Readiness(this::config)) {
             return readiness.whyNot(processes());
+        }
+    }
+
+    /** @param nodeSpeeds by name, of the nodes that the controllers list */
+    public record Condition(Optional<String> whyNotReady, Map<String, Speed> nodeSpeeds) {}
+
+    public Condition condition() {
+        try (Readiness readiness = new Readiness(this::config)) {
+            List<LocalProcess> processes = processes();
+            return new Condition(readiness.whyNot(processes), readiness.nodeSpeeds(processes));
         }
     }
 

@@ -5,12 +5,14 @@ import dev.weft.membership.Restoration;
 import dev.weft.membership.client.Admin;
 import dev.weft.membership.client.AdminException;
 import dev.weft.membership.protocol.ClusterStatus;
+import dev.weft.placement.Speed;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the controllers whether the cluster is ready, and checks that they speak of the processes that run now. */
@@ -19,6 +21,7 @@ final class Readiness implements AutoCloseable {
 
     private final Supplier<ClusterConfig> config;
     private @Nullable Admin admin;
+    private @Nullable ClusterStatus last;
 
     /** A stopped cluster is not asked, so its folder may be a copy. */
     Readiness(Supplier<ClusterConfig> config) {
@@ -32,11 +35,8 @@ final class Readiness implements AutoCloseable {
                 return Optional.of(process.name() + " is not running");
             }
         }
-        if (admin == null) {
-            admin = Admin.connect(config.get());
-        }
         try {
-            ClusterStatus status = admin.status(LIMIT);
+            ClusterStatus status = ask();
             return status.whyNotReady().stream()
                     .filter(why -> !why.equals(Restoration.UNDER_WAY))
                     .findFirst()
@@ -45,6 +45,31 @@ final class Readiness implements AutoCloseable {
         } catch (AdminException e) {
             return Optional.of(String.valueOf(e.getMessage()));
         }
+    }
+
+    /** By name. It follows {@link #whyNot}, and goes by the same answer if that has asked. */
+    Map<String, Speed> nodeSpeeds(List<LocalProcess> processes) {
+        if (admin == null
+                && processes.stream().anyMatch(process -> process.role() == Role.CONTROLLER && process.alive())) {
+            try {
+                var _ = ask();
+            } catch (AdminException _) {
+                return Map.of(); // the cluster is not ready, which says more
+            }
+        }
+        return last == null
+                ? Map.of()
+                : last.members().stream()
+                        .filter(member -> member.profile().isNode())
+                        .collect(Collectors.toMap(member -> member.profile().name(), ClusterStatus.MemberInfo::speed));
+    }
+
+    private ClusterStatus ask() {
+        if (admin == null) {
+            admin = Admin.connect(config.get());
+        }
+        last = admin.status(LIMIT);
+        return last;
     }
 
     /** The controllers take a moment to learn of a death or a start. */

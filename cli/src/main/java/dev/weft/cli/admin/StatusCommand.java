@@ -7,6 +7,7 @@ import dev.weft.local.Role;
 import dev.weft.membership.client.Admin;
 import dev.weft.membership.protocol.ClusterStatus;
 import dev.weft.membership.protocol.Profile;
+import dev.weft.placement.Speed;
 import dev.weft.survey.MemoryUse;
 import dev.weft.survey.MigrationStatus;
 import dev.weft.survey.Survey;
@@ -69,6 +70,8 @@ public final class StatusCommand implements Callable<Integer> {
             String address,
             long pid,
             String state,
+            boolean slow,
+            boolean behind,
             int serves,
             int copies) {}
 
@@ -158,6 +161,8 @@ public final class StatusCommand implements Callable<Integer> {
                 controller.address().toString(),
                 controller.pid(),
                 state,
+                false,
+                false,
                 0,
                 0);
     }
@@ -178,6 +183,8 @@ public final class StatusCommand implements Callable<Integer> {
                 profile.address().toString(),
                 profile.process().pid(),
                 state,
+                member.speed() == Speed.SLOW,
+                member.speed() == Speed.BEHIND,
                 member.primaries(),
                 member.copies());
     }
@@ -191,7 +198,7 @@ public final class StatusCommand implements Callable<Integer> {
                     row.role(),
                     Names.ofPlace(row.machine(), row.zone()),
                     row.address(),
-                    row.state(),
+                    row.state() + Names.ofSpeed(row.slow(), row.behind()),
                     row.serves(),
                     row.copies()));
         }

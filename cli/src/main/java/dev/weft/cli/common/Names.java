@@ -29,4 +29,9 @@ public final class Names implements CommandLine.ITypeConverter<String> {
     public static String ofConsole(long pid) {
         return "console-" + pid;
     }
+
+    /** What follows a node's state in a table. */
+    public static String ofSpeed(boolean slow, boolean behind) {
+        return slow ? ", slow" : behind ? ", behind" : "";
+    }
 }

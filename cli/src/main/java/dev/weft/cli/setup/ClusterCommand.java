@@ -13,6 +13,7 @@ import dev.weft.local.LocalCluster;
 import dev.weft.local.LocalProcess;
 import dev.weft.local.UserError;
 import dev.weft.membership.Restoration;
+import dev.weft.placement.Speed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -50,6 +51,8 @@ public final class ClusterCommand {
             String role,
             long pid,
             boolean alive,
+            boolean slow,
+            boolean behind,
             String address,
             String dataDir,
             String machine,
@@ -97,13 +100,16 @@ public final class ClusterCommand {
     @Command(name = "status", description = "Lists the processes, and says whether the cluster is ready.")
     void status(@Mixin DirOption dir, @Option(names = "--json", description = "Prints JSON.") boolean json) {
         LocalCluster cluster = dir.localCluster();
-        Optional<String> whyNot = cluster.whyNotReady();
+        LocalCluster.Condition condition = cluster.condition();
+        Optional<String> whyNot = condition.whyNotReady();
         List<Entry> entries = cluster.processes().stream()
                 .map(process -> new Entry(
                         process.name(),
                         process.role().toString(),
                         process.pid(),
                         process.alive(),
+                        condition.nodeSpeeds().get(process.name()) == Speed.SLOW,
+                        condition.nodeSpeeds().get(process.name()) == Speed.BEHIND,
                         process.address().toString(),
                         process.dataDir().toString(),
                         process.machine(),
@@ -118,7 +124,7 @@ public final class ClusterCommand {
         List<List<Object>> rows = new ArrayList<>();
         rows.add(List.of("NAME", "MACHINE", "ADDRESS", "PID", "STATE"));
         for (Entry entry : entries) {
-            String state = entry.alive() ? "running" : "dead";
+            String state = (entry.alive() ? "running" : "dead") + Names.ofSpeed(entry.slow(), entry.behind());
             rows.add(List.of(
                     entry.name(), Names.ofPlace(entry.machine(), entry.zone()), entry.address(), entry.pid(), state));
         }

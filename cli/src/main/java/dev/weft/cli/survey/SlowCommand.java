@@ -1,11 +1,13 @@
 package dev.weft.cli.survey;
 
 import dev.weft.cli.common.Console;
-import dev.weft.inspect.CallTime;
 import dev.weft.survey.Coverage;
+import dev.weft.survey.NodeTimes;
 import dev.weft.survey.SlowCalls;
 import dev.weft.survey.Surveyor;
+import dev.weft.survey.TimeReport;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -14,14 +16,16 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "slow",
-        description = "Shows the methods and objects that took the most time lately, and the slowest calls.")
-public final class SlowCommand extends SurveyCommand<SlowCalls> {
+        description =
+                "Shows the methods and objects that took the most time lately, and the slowest calls; or how slow each node is.")
+public final class SlowCommand extends SurveyCommand<TimeReport> {
     private static final List<Object> PARTS = List.of("OWN", "ONWARD", "LOCK", "WAIT", "TOTAL");
 
     @Option(
             names = "--by",
             paramLabel = "TIME",
-            description = "Ranks by own, lock, wait or total time. Default: ${DEFAULT-VALUE}.")
+            description =
+                    "Ranks by own, lock, wait or total time, or lists the nodes with \"node\". Default: ${DEFAULT-VALUE}.")
     String by = "own";
 
     @Option(
@@ -34,19 +38,54 @@ public final class SlowCommand extends SurveyCommand<SlowCalls> {
     int limit = 10;
 
     @Override
-    SlowCalls survey(Surveyor surveyor) throws InterruptedException {
-        CallTime.Rank rank = CallTime.Rank.parse(by);
-        return SlowCalls.of(surveyor.begin(), rank, minutes, limit);
+    TimeReport survey(Surveyor surveyor) throws InterruptedException {
+        return TimeReport.of(surveyor, by, minutes, limit);
     }
 
     @Override
-    Coverage coverage(SlowCalls report) {
+    Coverage coverage(TimeReport report) {
         return report.coverage();
     }
 
     @Override
-    void print(SlowCalls report) {
+    void print(TimeReport report) {
         String period = "the last " + Console.count(minutes, "minute");
+        switch (report) {
+            case SlowCalls calls -> printMethods(calls, period);
+            case NodeTimes nodes -> printNodes(nodes, period);
+        }
+    }
+
+    private static void printNodes(NodeTimes report, String period) {
+        line("Nodes, by the mean time of a call as its caller sees it.");
+        List<List<Object>> rows = new ArrayList<>();
+        rows.add(List.of(
+                "NODE", "MACHINE", "SPEED", "SERVES", "CALLS", "SEEN", "UNREAD", "CALL", "QUEUED", "LONGEST",
+                "STALLED"));
+        for (NodeTimes.Node node : report.nodes()) {
+            NodeTimes.Times times = node.times();
+            rows.add(row(
+                    List.of(node.name(), node.machine(), node.slow() ? "slow" : node.behind() ? "behind" : "usual"),
+                    List.of(node.serves()),
+                    times == null
+                            ? Collections.nCopies(7, "?")
+                            : List.of(
+                                    times.calls(),
+                                    fine(times.seenMillis()),
+                                    fine(times.unreadMillis()),
+                                    fine(times.callMillis()),
+                                    fine(times.queuedMillis()),
+                                    fine(times.longestDelayMillis()),
+                                    times.stalledPercent() + "%")));
+        }
+        Console.printTable(rows);
+        line("");
+        line("SEEN is UNREAD (until the node reads a call) and CALL (its own and lock time, which include QUEUED).");
+        line("CALLS and CALL are of " + period
+                + ". The rest are of the last 10 s, with the LONGEST delay and the time STALLED.");
+    }
+
+    private void printMethods(SlowCalls report, String period) {
         if (report.methods().isEmpty()) {
             line("No call with any " + by + " time has ended in " + period
                     + ". `weft threads` lists those that have not ended.");

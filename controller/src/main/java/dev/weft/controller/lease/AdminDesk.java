@@ -23,6 +23,7 @@ import dev.weft.placement.Health;
 import dev.weft.placement.Layout;
 import dev.weft.placement.Location;
 import dev.weft.placement.Node;
+import dev.weft.placement.Speed;
 import dev.weft.placement.Zones;
 import dev.weft.wire.In;
 import java.util.ArrayList;
@@ -233,6 +234,7 @@ final class AdminDesk {
                     member.profile(),
                     Ticks.toMillis(watch.silenceTicks(incarnation)),
                     node != null && node.leaving(),
+                    node == null ? Speed.USUAL : node.speed(),
                     load.primaries(),
                     load.copies()));
         }

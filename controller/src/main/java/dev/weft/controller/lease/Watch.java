@@ -8,6 +8,7 @@ import dev.weft.loop.Loop;
 import dev.weft.membership.Timing;
 import dev.weft.membership.protocol.Ticket;
 import dev.weft.membership.protocol.ToController;
+import dev.weft.placement.Lag;
 import dev.weft.placement.Location;
 import java.util.Collections;
 import java.util.HashSet;
@@ -121,6 +122,7 @@ final class Watch {
         }
         member.epoch = Math.max(member.epoch, renew.epoch());
         member.isLapsed = renew.isLapsed();
+        member.lag = renew.lag();
         boolean isFirst = member.isJoiner;
         member.isJoiner = false;
         if (acknowledgedTick == 0 && !isFirst) {
@@ -224,6 +226,12 @@ final class Watch {
         return member == null ? 0 : member.epoch;
     }
 
+    /** As of the member's last renewal. */
+    synchronized Lag lagOf(long incarnation) {
+        Heard member = members.get(incarnation);
+        return member == null ? Lag.NONE : member.lag;
+    }
+
     synchronized long silenceTicks(long incarnation) {
         Heard member = members.get(incarnation);
         return member == null ? 0 : member.silence;
@@ -321,6 +329,7 @@ final class Watch {
         int freezes;
 
         long epoch;
+        Lag lag = Lag.NONE;
         Cause cause = Cause.UNHEARD;
 
         /** By its last renewal, it gets no majority's grants. */

@@ -4,6 +4,7 @@ import dev.weft.membership.Restoration;
 import dev.weft.membership.protocol.Encodings;
 import dev.weft.membership.protocol.ToController;
 import dev.weft.model.ThreadId;
+import dev.weft.placement.Speed;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
@@ -42,6 +43,7 @@ public sealed interface Command extends Writable {
             case 21 -> new PrepareStop(in.varint());
             case 22 -> new ReplayFormat5();
             case 23 -> new ResumeRepairs();
+            case 24 -> new SetSpeed(in.varint(), Speed.of(in.u8()), in.count() - 1);
             default -> throw new IllegalArgumentException("malformed input: command type " + tag);
         };
     }
@@ -134,6 +136,15 @@ public sealed interface Command extends Writable {
         @Override
         public void write(Out out) {
             out.u8(23);
+        }
+    }
+
+    /** See {@link dev.weft.placement.Placer#judged}. */
+    record SetSpeed(long incarnation, Speed speed, int keptShard) implements Command {
+        @Override
+        @SuppressWarnings("EnumOrdinal")
+        public void write(Out out) {
+            out.u8(24).varint(incarnation).u8(speed.ordinal()).varint(keptShard + 1L);
         }
     }
 

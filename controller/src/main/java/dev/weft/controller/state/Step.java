@@ -81,6 +81,7 @@ final class Step {
             case Command.Clear clear -> clear(clear);
             case Command.ForgetLosses forget -> state.placer.forgetLosses(forget.epoch());
             case Command.ResumeRepairs _ -> state.placer.resumeRepairs();
+            case Command.SetSpeed set -> state.placer.judged(set.incarnation(), set.speed(), set.keptShard());
             case Command.EndEpoch end -> epochEnded |= end.epoch() == before.epoch();
             case Command.Place place -> place(place);
             case Command.Drain drain -> {

@@ -34,7 +34,11 @@ public enum Metric {
     SUBMISSIONS("submissions", "Submissions in the node's shards that have not ended."),
     SUBMISSIONS_UNREADABLE("submissions_unreadable", "Those of them that wait for a node that can read them."),
     SUBMISSIONS_ENDED("submissions_ended_total", "Those that have ended, in any way."),
-    SUBMISSION_FAILURES("submission_failures_total", "Attempts of them that have failed, other than by a drain.");
+    SUBMISSION_FAILURES("submission_failures_total", "Attempts of them that have failed, other than by a drain."),
+    UNREAD("unread_microseconds", "How long a call has waited to be read here, as a mean of the last 10 s."),
+    QUEUED("queued_microseconds", "How long it has then waited for its turn, as a mean of the last 10 s."),
+    LONGEST_DELAY("longest_delay_microseconds", "The longest of those waits in the last 10 s."),
+    STALLED("stalled_percent", "How much of the last 10 s the process has stood still, in gaps of over 35 ms.");
 
     private final String key;
     private final String help;

@@ -4,6 +4,7 @@ import dev.weft.model.Horizon;
 import dev.weft.model.Round;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /** This process's place in the cluster. Every method and callback runs under the loop lock. */
@@ -124,6 +125,13 @@ public interface Membership {
      * @param read pairs of a shard whose log this node leads and has read, and the generation in which it did so
      */
     default void rescued(long nodeFence, IntList owed, IntList read) {}
+
+    /** The supplier is asked at a renewal if work waits here. See {@link dev.weft.placement.Lag#hotShard}. */
+    default void hotShardFrom(IntSupplier shard) {}
+
+    default Delays delays() {
+        return Delays.NONE;
+    }
 
     /** Hears of changes. */
     interface Listener {

@@ -16,7 +16,7 @@ final class Heat {
     private static final int HOT_TIMES_MEDIAN = 4;
 
     /** In writes a second. Moving shards that are quieter than this would relieve nobody. */
-    private static final int LEAST_MEDIAN = 8;
+    static final int LEAST_MEDIAN = 8;
 
     private static final class Machine {
         int nodes;

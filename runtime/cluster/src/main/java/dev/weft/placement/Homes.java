@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.TreeMap;
 
 /**
- * The nodes that each shard had before a drain took it off one of them, which are its <em>home</em>. Any other voter is a <em>stand-in</em>. The
+ * The nodes that each shard had before a drain or a slow spell took it off one of them, which are its <em>home</em>. Any other voter is a <em>stand-in</em>. The
  * {@link Planner} sends the copies back, so after a roll each node has the few partners that it had before. Only the controllers keep this.
  */
 final class Homes {

@@ -5,6 +5,8 @@ import dev.weft.wire.Out;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntImmutableList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -138,6 +140,17 @@ public final class Layout implements ShardMap {
     @Override
     public boolean isDraining(long incarnation) {
         return Arrays.stream(nodes).anyMatch(node -> node.incarnation() == incarnation && node.leaving());
+    }
+
+    @Override
+    public LongSet laggingNodes() {
+        LongSet lagging = new LongOpenHashSet(0);
+        for (Node node : nodes) {
+            if (node.speed() != Speed.USUAL && node.live()) {
+                lagging.add(node.incarnation());
+            }
+        }
+        return lagging;
     }
 
     @Override

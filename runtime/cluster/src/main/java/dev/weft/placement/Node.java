@@ -12,6 +12,7 @@ import dev.weft.wire.Out;
  * @param since the first of the unbroken run of incarnations that one process has had under this name
  * @param draining it is being retired, so the cluster no longer counts on it
  * @param stopping this incarnation is about to stop, and the node is expected back
+ * @param speed outlasts an incarnation, since the cause is mostly in the machine
  * @param revision the epoch of its last change, or 0 until that is committed
  */
 public record Node(
@@ -24,12 +25,14 @@ public record Node(
         boolean draining,
         boolean stopping,
         Condition condition,
+        Speed speed,
         long revision) {
     /** In place of an id. */
     public static final int NONE = -1;
 
     private static final int DRAINING = 1;
     private static final int STOPPING = 2;
+    private static final int SPEED_SHIFT = 2;
 
     /** What a live node says of itself. The order is stored. */
     public enum Condition {
@@ -69,6 +72,15 @@ public record Node(
         return draining || stopping;
     }
 
+    public boolean slow() {
+        return speed == Speed.SLOW;
+    }
+
+    /** Whether its primaries go for its own relief, and not for balance. */
+    public boolean needsRelief() {
+        return leaving() || speed != Speed.USUAL || condition == Condition.STALLING;
+    }
+
     /** Whether it may be given copies and primaries. */
     boolean open() {
         return sound() && !leaving() && condition != Condition.STALLING;
@@ -85,27 +97,32 @@ public record Node(
                 draining,
                 false,
                 Condition.SOUND,
+                speed,
                 0);
     }
 
     Node gone() {
-        return new Node(id, name, machine, zone, 0, since, draining, false, Condition.SOUND, 0);
+        return new Node(id, name, machine, zone, 0, since, draining, false, Condition.SOUND, speed, 0);
     }
 
     Node draining(boolean on) {
-        return new Node(id, name, machine, zone, incarnation, since, on, false, condition, 0);
+        return new Node(id, name, machine, zone, incarnation, since, on, false, condition, speed, 0);
     }
 
     Node aboutToStop() {
-        return new Node(id, name, machine, zone, incarnation, since, draining, true, condition, 0);
+        return new Node(id, name, machine, zone, incarnation, since, draining, true, condition, speed, 0);
     }
 
     Node in(Condition now) {
-        return new Node(id, name, machine, zone, incarnation, since, draining, stopping, now, 0);
+        return new Node(id, name, machine, zone, incarnation, since, draining, stopping, now, speed, 0);
+    }
+
+    Node going(Speed now) {
+        return new Node(id, name, machine, zone, incarnation, since, draining, stopping, condition, now, 0);
     }
 
     Node at(long epoch) {
-        return new Node(id, name, machine, zone, incarnation, since, draining, stopping, condition, epoch);
+        return new Node(id, name, machine, zone, incarnation, since, draining, stopping, condition, speed, epoch);
     }
 
     static Node read(int id, In in, int version) {
@@ -125,6 +142,7 @@ public record Node(
                 (marks & DRAINING) != 0,
                 (marks & STOPPING) != 0,
                 version < 3 ? Condition.SOUND : Condition.of(in.varint()),
+                Speed.of(marks >> SPEED_SHIFT),
                 in.varint());
     }
 
@@ -134,7 +152,7 @@ public record Node(
                 .string(zone)
                 .varint(incarnation)
                 .varint(since)
-                .u8((draining ? DRAINING : 0) | (stopping ? STOPPING : 0))
+                .u8((draining ? DRAINING : 0) | (stopping ? STOPPING : 0) | (speed.ordinal() << SPEED_SHIFT))
                 .varint(condition.ordinal())
                 .varint(revision);
     }

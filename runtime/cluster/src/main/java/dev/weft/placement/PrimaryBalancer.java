@@ -44,12 +44,16 @@ final class PrimaryBalancer {
      */
     boolean canWaitForAbsentNode() {
         IntSummaryStatistics loads = nodes.stream()
-                .filter(Node::open)
+                .filter(PrimaryBalancer::isBalanced)
                 .mapToInt(node -> leastLoad(node.id()))
                 .summaryStatistics();
         return nodes.stream().anyMatch(node -> !node.live() && !node.draining())
                 && loads.getMax() <= Math.ceil(loads.getAverage())
                 && loads.getMax() - loads.getMin() <= 2;
+    }
+
+    private static boolean isBalanced(Node node) {
+        return node.open() && node.speed() == Speed.USUAL;
     }
 
     void balance() {
@@ -60,11 +64,11 @@ final class PrimaryBalancer {
             }
         }
         List<Integer> heaviest = nodes.stream()
-                .filter(Node::open)
+                .filter(PrimaryBalancer::isBalanced)
                 .map(Node::id)
                 .sorted(Comparator.comparingInt(id -> -leastLoad(id)))
                 .toList();
-        int least = heaviest.stream().mapToInt(this::mostLoad).min().orElseThrow();
+        int least = heaviest.stream().mapToInt(this::mostLoad).min().orElse(0);
         for (int node : heaviest) {
             if (!taken[node] && leastLoad(node) - 2 >= least) {
                 for (Link link = search(node); link != null && link.length > 0; link = link.previous) {

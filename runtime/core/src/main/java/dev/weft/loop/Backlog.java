@@ -30,6 +30,8 @@ final class Backlog {
     /** Until then it counts that a job had waited long before it came to the queues. */
     private long heldBackUntil = coarseNanos;
 
+    private long longestHeldBack;
+
     Backlog(Queue<Ready> ready, Queue<Task> urgent, InterruptedQueue interrupted) {
         this.urgent = urgent;
         this.interrupted = interrupted;
@@ -43,7 +45,20 @@ final class Backlog {
     void heldBack(long nanos) {
         if (nanos >= LAG_NANOS) {
             heldBackUntil = coarseNanos + LAG_NANOS;
+            longestHeldBack = Math.max(longestHeldBack, nanos);
         }
+    }
+
+    /** See {@link Loop#takeQueuedNanos}. */
+    long takeQueuedNanos() {
+        long longest = Math.max(drained ? 0 : age(ready.peek()), drainedAhead ? 0 : age(urgent.peek()));
+        longest = Math.max(longest, longestHeldBack);
+        longestHeldBack = 0;
+        return longest;
+    }
+
+    private long age(@Nullable Ready first) {
+        return first == null ? 0 : coarseNanos - first.queuedNanos();
     }
 
     long coarseNanos() {

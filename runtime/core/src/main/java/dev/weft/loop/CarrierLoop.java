@@ -201,6 +201,16 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     }
 
     @Override
+    public long takeQueuedNanos() {
+        return scheduler.backlog.takeQueuedNanos();
+    }
+
+    @Override
+    public Proc.Usage usage() {
+        return scheduler.leaderOs().usage();
+    }
+
+    @Override
     public boolean isAwaitedBy(Thread waiter) {
         return lock.isAwaitedBy(waiter);
     }

@@ -100,6 +100,16 @@ public interface Loop {
     /** A job has waited that long before it was submitted. It counts towards {@link #isOverloaded}. The caller holds the lock. */
     default void heldBack(long nanos) {}
 
+    /** How long the oldest ready thread has waited, or any job that was {@link #heldBack} since the last call. For a timer's task. */
+    default long takeQueuedNanos() {
+        return 0;
+    }
+
+    /** That of the carrier that now takes the loop's turns. For a timer's task. */
+    default Proc.Usage usage() {
+        return Proc.Usage.NONE;
+    }
+
     /** How many jobs are worth submitting together, for a caller that holds the others back. */
     default int jobsInAGroup() {
         return 32;

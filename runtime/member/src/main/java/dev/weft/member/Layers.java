@@ -52,6 +52,7 @@ public record Layers(
                 random);
         InspectionDesk desk = new InspectionDesk(network, membership::self);
         Links links = new ReliableLinks(desk, loop, membership);
+        membership.workFrom(links::messagesSent);
         Shards shards = store == null || memory == null ? null : new Replicator(loop, links, membership, store, memory);
         return new Layers(membership, desk, links, shards);
     }

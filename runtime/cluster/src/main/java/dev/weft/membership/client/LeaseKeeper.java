@@ -10,6 +10,7 @@ import dev.weft.membership.protocol.ShardSets;
 import dev.weft.membership.protocol.ToController;
 import dev.weft.model.Address;
 import dev.weft.model.Horizon;
+import dev.weft.placement.Lag;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -79,6 +80,7 @@ final class LeaseKeeper {
 
     private Loop.@Nullable Timer timer;
     private List<ToController.Claim> claims = List.of();
+    private Lag lag = Lag.NONE;
     private long epoch;
     private long noticed;
     private long leaseEnd = Lease.NEVER;
@@ -152,9 +154,10 @@ final class LeaseKeeper {
     }
 
     /** The main loop calls this twice a second, which shows that it runs. */
-    void renew(List<ToController.Claim> newClaims) {
+    void renew(List<ToController.Claim> newClaims, Lag newLag) {
         try (var _ = loop.lock()) {
             claims = newClaims;
+            lag = newLag;
             roundsWithoutMainLoop = 0;
             if (!ended && clock.getAsLong() - roundAt >= Timing.RETRY / 2) {
                 round();
@@ -276,7 +279,8 @@ final class LeaseKeeper {
                 epoch,
                 noticed,
                 roundsWithoutMajority > LAPSED_ROUNDS,
-                claims));
+                claims,
+                lag));
     }
 
     /** Renews ahead of the next tick, once at most. */

@@ -2,6 +2,7 @@ package dev.weft.membership.client;
 
 import dev.weft.loop.Loop;
 import dev.weft.loop.log.LoopLog;
+import dev.weft.membership.Delays;
 import dev.weft.membership.LeasePath;
 import dev.weft.membership.Levels;
 import dev.weft.membership.Membership;
@@ -25,10 +26,13 @@ import dev.weft.model.Address;
 import dev.weft.model.Horizon;
 import dev.weft.model.Round;
 import dev.weft.net.Network;
+import dev.weft.placement.Lag;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -77,6 +81,7 @@ public final class MembershipClient implements Membership {
     private final List<Listener> listeners = new ArrayList<>();
     private final Accusers accusers;
     private final WallClocks wallClocks;
+    private final LagGauge gauge;
 
     private Phase phase = Phase.JOINING;
     private Ticket ticket;
@@ -127,6 +132,7 @@ public final class MembershipClient implements Membership {
         origin = loop.nanoTime();
         accusers = new Accusers(network);
         wallClocks = new WallClocks(addresses.size());
+        gauge = new LagGauge(loop, () -> agreedMillis(0));
         ticket = new Ticket(random.nextLong(), 0);
         ticks = random.nextInt(addresses.size());
         ControllerConnection.Owner owner = new Dispatch();
@@ -303,6 +309,21 @@ public final class MembershipClient implements Membership {
         claims = shardsAndRounds;
     }
 
+    /** The member measures its delays while that count changes. */
+    public void workFrom(LongSupplier count) {
+        gauge.workFrom(count);
+    }
+
+    @Override
+    public void hotShardFrom(IntSupplier shard) {
+        gauge.hotShardFrom(shard);
+    }
+
+    @Override
+    public Delays delays() {
+        return gauge.delays();
+    }
+
     @Override
     public void rescued(long nodeFence, IntList owed, IntList read) {
         ask(requests -> requests.rescued(nodeFence, owed, read));
@@ -330,7 +351,8 @@ public final class MembershipClient implements Membership {
             held.tick();
             if (now() - renewedAt > Timing.RENEW - Timing.RETRY / 2) {
                 renewedAt = now();
-                attempt.keeper.renew(claims());
+                Lag lag = gauge.read();
+                attempt.keeper.renew(claims(), profile.isNode() ? lag : Lag.NONE);
             }
         }
         // With nothing to repeat, the next tick is the next renewal's. That saves a wake-up.

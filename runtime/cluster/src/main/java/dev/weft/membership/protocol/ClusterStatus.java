@@ -5,6 +5,7 @@ import dev.weft.membership.Restoration;
 import dev.weft.membership.View;
 import dev.weft.model.Address;
 import dev.weft.placement.Health;
+import dev.weft.placement.Speed;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
@@ -176,16 +177,28 @@ public record ClusterStatus(
 
     /** A node or a client. {@code copies} counts every shard that it holds, those that it is primary of included. */
     public record MemberInfo(
-            long incarnation, Profile profile, long silentMillis, boolean draining, int primaries, int copies)
+            long incarnation,
+            Profile profile,
+            long silentMillis,
+            boolean draining,
+            Speed speed,
+            int primaries,
+            int copies)
             implements Writable {
         static MemberInfo read(In in) {
-            return new MemberInfo(in.varint(), Profile.read(in), in.varint(), in.bool(), in.count(), in.count());
+            return new MemberInfo(
+                    in.varint(), Profile.read(in), in.varint(), in.bool(), Speed.of(in.u8()), in.count(), in.count());
         }
 
         @Override
+        @SuppressWarnings("EnumOrdinal")
         public void write(Out out) {
             profile.write(out.varint(incarnation));
-            out.varint(silentMillis).bool(draining).varint(primaries).varint(copies);
+            out.varint(silentMillis)
+                    .bool(draining)
+                    .u8(speed.ordinal())
+                    .varint(primaries)
+                    .varint(copies);
         }
     }
 }

@@ -3,6 +3,7 @@ package dev.weft.membership.protocol;
 import dev.weft.membership.Membership;
 import dev.weft.membership.View;
 import dev.weft.membership.process.ProcessId;
+import dev.weft.placement.Lag;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
@@ -26,7 +27,8 @@ public sealed interface ToController extends Writable {
                         in.varint(),
                         in.varint(),
                         in.bool(),
-                        Encodings.list(in, Claim::read));
+                        Encodings.list(in, Claim::read),
+                        Lag.read(in));
             case 3 -> new Follow(Incarnation.read(in), in.varint(), in.varint(), in.bool());
             case 4 -> Report.read(in);
             case 5 -> new Complain(in.varint());
@@ -90,13 +92,21 @@ public sealed interface ToController extends Writable {
      * @param isLapsed whether no majority has answered for as long as a silent member takes to be evicted
      */
     record Renew(
-            Incarnation by, long sentAt, long grantTick, long epoch, long noticed, boolean isLapsed, List<Claim> claims)
+            Incarnation by,
+            long sentAt,
+            long grantTick,
+            long epoch,
+            long noticed,
+            boolean isLapsed,
+            List<Claim> claims,
+            Lag lag)
             implements ToController {
         @Override
         public void write(Out out) {
             by.write(Encodings.tag(out, 2));
             out.varint(sentAt).varint(grantTick).varint(epoch).varint(noticed).bool(isLapsed);
             Encodings.list(out, claims);
+            lag.write(out);
         }
     }
 

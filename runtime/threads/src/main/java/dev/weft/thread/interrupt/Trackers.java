@@ -4,12 +4,14 @@ import dev.weft.membership.View;
 import dev.weft.model.ThreadId;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.Collection;
 
 /**
  * Which node, a thread's <em>tracker</em>, is told where its head is. It is consistent hashing, so members with the
  * same nodes in their views agree without a message, and a node that comes or goes changes the trackers of few threads.
+ * A node that lags passes its threads on to the next on the ring.
  */
 final class Trackers {
     private static final int POINTS_PER_NODE = 8;
@@ -19,6 +21,7 @@ final class Trackers {
 
     private Collection<View.Member> members;
     private long[] nodes;
+    private LongSet lagging;
 
     /** Sorted, or empty until it is needed: while a cluster starts, its nodes change far more often. */
     private long[] ring = {};
@@ -26,15 +29,18 @@ final class Trackers {
     Trackers(View view) {
         this.members = view.members();
         this.nodes = nodesOf(view);
+        this.lagging = view.shards().laggingNodes();
     }
 
-    /** Returns whether nodes have come or gone. */
+    /** Returns whether some threads have another tracker now. */
     @SuppressWarnings("ReferenceEquality") // a shortcut: most views share the last one's members
     boolean viewChanged(View now) {
         long[] present = now.members() == members ? nodes : nodesOf(now);
         members = now.members();
+        LongSet wereLagging = lagging;
+        lagging = now.shards().laggingNodes();
         if (Arrays.equals(present, nodes)) {
-            return false;
+            return !lagging.equals(wereLagging);
         }
         nodes = present;
         ring = new long[0];
@@ -52,7 +58,14 @@ final class Trackers {
 
     /** With no node left, it is the origin. */
     long of(ThreadId thread) {
-        return nodes.length == 0 ? thread.origin() : nodeAt(start(thread));
+        if (nodes.length == 0) {
+            return thread.origin();
+        }
+        int point = start(thread);
+        while (lagging.size() < nodes.length && lagging.contains(nodeAt(point))) {
+            point++;
+        }
+        return nodeAt(point);
     }
 
     /** All nodes of the view. The list never changes. */

@@ -12,6 +12,7 @@ import dev.weft.inspect.Vitals;
 import dev.weft.latency.CallTimes;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
+import dev.weft.placement.Lag;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Tail;
@@ -25,6 +26,7 @@ import dev.weft.thread.state.ThreadSegments;
 import dev.weft.timers.TimerScheduler;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -77,6 +79,9 @@ public final class Meters {
         this.submissions = submissions;
         called = new HeavyHitters(local.loop.nanoTime());
         contended = new HeavyHitters(local.loop.nanoTime());
+        if (local.hasShards()) {
+            local.membership.hotShardFrom(this::hotShard);
+        }
     }
 
     /** The frame has begun, or has taken its own object's monitor. For its own thread, without the lock. */
@@ -216,6 +221,14 @@ public final class Meters {
         });
     }
 
+    private int hotShard() {
+        long now = local.loop.nanoTime();
+        return called.frequent(now).stream()
+                .max(Comparator.comparingDouble(ref -> called.perSecond(ref, now)))
+                .map(ref -> ref.shard(local.view().shards().count()))
+                .orElse(Lag.NO_SHARD);
+    }
+
     public List<MethodTotals> methodTotals() {
         return methods.totals();
     }
@@ -250,6 +263,10 @@ public final class Meters {
             case GUEST_BYTES -> records.guestBytes();
             case CARRIED_BYTES -> records.carriedBytes();
             case KEEP_REQUESTS -> records.keepRequests();
+            case UNREAD -> local.membership.delays().unreadMicros();
+            case QUEUED -> local.membership.delays().queuedMicros();
+            case LONGEST_DELAY -> local.membership.delays().longestMicros();
+            case STALLED -> local.membership.delays().stalledPercent();
             case LEASED -> local.membership.leased() ? 1 : 0;
             case HEAP_USED -> jvm.totalMemory() - jvm.freeMemory();
             case HEAP_LIMIT -> jvm.maxMemory();

@@ -1,0 +1,189 @@
+package dev.weft.placement;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges each node's {@link Speed} by its {@link Symptoms}. It reads no clock, and all that it must not forget is in the map. Times are in
+ * milliseconds.
+ *
+ * <pre>
+ * any          --it stalls, or lags and is starved of its core--&gt;           SLOW
+ * USUAL        --it lags--&gt;                                                 BEHIND
+ * BEHIND       --it lags no less--&gt;                                         BEHIND again, so more shards make way
+ * BEHIND       --the same, and it has to share its core--&gt;                  SLOW
+ * SLOW, BEHIND --it has been well for 30 s, doubled with each relapse--&gt;    USUAL
+ * </pre>
+ *
+ * <p>An object may be too hot for any node. So a lag drives the shard of one away only once in {@link #LONGEST_PROBATION}.
+ */
+public final class SlowNodes {
+    private static final long LAG_IF_STARVED = 3_000;
+    private static final long LAG = 5_000;
+    private static final double STARVED_SHARE = 0.25;
+    private static final double SHARED_CORE = 0.6;
+
+    /** A verdict has this long to work. */
+    private static final long BETWEEN_VERDICTS = 3_000;
+
+    private static final long PROBATION = 30_000;
+    private static final long LONGEST_PROBATION = 16 * PROBATION;
+
+    /** Nodes that are well again share epochs. */
+    private static final long BETWEEN_PARDONS = 5_000;
+
+    /** Queues are not judged for this long after a node's loss. A large cluster loses nodes all the time, so it is at most a third of the time. */
+    private static final long SETTLING = 10_000;
+
+    /** A quarter of the nodes may be marked, or this many if that is under half. With more, the rest would be worse off than they. */
+    private static final int FEW = 8;
+
+    /** The looks of a cluster of 1,000 nodes or more are further apart, so its verdicts cost no more epochs. */
+    private static final long LEAST_BETWEEN_LOOKS = 250;
+
+    private static final int NODES_PER_MILLI = 4;
+
+    /** @param keptShard see {@link Placer#judged} */
+    public record Verdict(long incarnation, Speed speed, int keptShard, String why) {}
+
+    /** What is known of one node, through all its incarnations. */
+    private static final class Case {
+        long incarnation;
+
+        @Nullable
+        Symptoms symptoms;
+
+        long probation = PROBATION;
+        long judgedAt = -BETWEEN_VERDICTS;
+        double waitWhenJudged;
+
+        /** To be marked again before this is a relapse. */
+        long watchedUntil;
+    }
+
+    private final List<Case> cases = new ArrayList<>();
+
+    /** When each hot shard was last driven away. */
+    private final Map<Integer, Long> drivenAt = new HashMap<>();
+
+    private long nextLook;
+    private long nextPardons;
+    private long lossAt = -3 * SETTLING;
+
+    /**
+     * @param now never negative, and never falls
+     * @param lags gives an incarnation's newest report, or {@link Lag#NONE}
+     */
+    public List<Verdict> verdicts(long now, Layout layout, LongFunction<Lag> lags) {
+        List<Verdict> verdicts = new ArrayList<>();
+        if (now < nextLook) {
+            return verdicts;
+        }
+        nextLook = now + Math.max(LEAST_BETWEEN_LOOKS, layout.nodes().size() / NODES_PER_MILLI);
+        boolean pardons = now >= nextPardons;
+        nextPardons = pardons ? now + BETWEEN_PARDONS : nextPardons;
+        drivenAt.values().removeIf(at -> now - at >= LONGEST_PROBATION);
+
+        List<Patient> patients = hear(now, layout, lags);
+        Symptoms.Typical typical = Symptoms.Typical.of(patients.stream()
+                .filter(patient -> patient.node.speed() == Speed.USUAL)
+                .map(Patient::symptoms)
+                .toList());
+        patients.forEach(patient -> patient.symptoms.weigh(typical, now - lossAt >= SETTLING));
+        long troubled = patients.stream()
+                .filter(patient -> patient.node.speed() != Speed.USUAL || patient.symptoms.isTroubled())
+                .count();
+        boolean areFew = troubled <= Math.max(patients.size() / 4, Math.min(FEW, (patients.size() - 1) / 2));
+        for (Patient patient : patients) {
+            if (now - patient.file.judgedAt < BETWEEN_VERDICTS) {
+                continue;
+            }
+            Verdict verdict = areFew ? maybeMark(now, patient) : null;
+            if (verdict == null && pardons) {
+                verdict = maybePardon(now, patient);
+            }
+            if (verdict != null) {
+                patient.file.judgedAt = now;
+                patient.file.waitWhenJudged = patient.symptoms.meanWait();
+                verdicts.add(verdict);
+            }
+        }
+        return verdicts;
+    }
+
+    private record Patient(Node node, Case file, Symptoms symptoms) {}
+
+    /** A node that is leaving is busy with that, and has nothing left to take. */
+    private List<Patient> hear(long now, Layout layout, LongFunction<Lag> lags) {
+        List<Patient> patients = new ArrayList<>();
+        for (Node node : layout.nodes()) {
+            if (node.id() == cases.size()) {
+                cases.add(new Case());
+            }
+            Case file = cases.get(node.id());
+            if (file.incarnation != node.incarnation()) {
+                lossAt = file.incarnation != 0 && now - lossAt >= 3 * SETTLING ? now : lossAt;
+                file.incarnation = node.incarnation();
+                file.symptoms = null;
+            }
+            Lag lag = node.live() && !node.leaving() ? lags.apply(node.incarnation()) : Lag.NONE;
+            if (lag.millis() == 0) {
+                file.symptoms = null;
+                continue;
+            }
+            Symptoms symptoms = file.symptoms == null ? new Symptoms(lag) : file.symptoms;
+            file.symptoms = symptoms;
+            symptoms.hear(lag);
+            patients.add(new Patient(node, file, symptoms));
+        }
+        return patients;
+    }
+
+    private @Nullable Verdict maybeMark(long now, Patient patient) {
+        Symptoms symptoms = patient.symptoms;
+        Speed speed = patient.node.speed();
+        if (speed == Speed.SLOW) {
+            return null;
+        }
+        if (symptoms.stalls()) {
+            return mark(now, patient, Speed.SLOW, "it keeps standing still");
+        }
+        boolean isCatchingUp = speed == Speed.BEHIND && symptoms.meanWait() < 0.9 * patient.file.waitWhenJudged;
+        if (isCatchingUp || !symptoms.hasLaggedFor(LAG_IF_STARVED)) {
+            return null;
+        }
+        String why = "work waits there for " + Math.round(symptoms.meanWait()) + " ms, and it gets "
+                + Math.round(100 * symptoms.shareOfCore()) + "% of the CPU that it asks for";
+        boolean lacksCore = symptoms.shareOfCore() < (speed == Speed.BEHIND ? SHARED_CORE : STARVED_SHARE);
+        if (lacksCore && !drivenAt.containsKey(symptoms.hotShard())) {
+            if (symptoms.hotShard() != Lag.NO_SHARD) {
+                drivenAt.put(symptoms.hotShard(), now);
+            }
+            return mark(now, patient, Speed.SLOW, why);
+        }
+        return symptoms.hasLaggedFor(LAG) ? mark(now, patient, Speed.BEHIND, why) : null;
+    }
+
+    private static Verdict mark(long now, Patient patient, Speed speed, String why) {
+        Case file = patient.file;
+        if (file.watchedUntil != 0) {
+            file.probation = now < file.watchedUntil ? Math.min(2 * file.probation, LONGEST_PROBATION) : PROBATION;
+            file.watchedUntil = 0;
+        }
+        return new Verdict(file.incarnation, speed, patient.symptoms.hotShard(), why);
+    }
+
+    private static @Nullable Verdict maybePardon(long now, Patient patient) {
+        Case file = patient.file;
+        if (patient.node.speed() == Speed.USUAL || patient.symptoms.wellFor() < file.probation) {
+            return null;
+        }
+        file.watchedUntil = now + LONGEST_PROBATION;
+        return new Verdict(
+                file.incarnation, Speed.USUAL, Lag.NO_SHARD, "it has kept up for " + file.probation / 1_000 + " s");
+    }
+}

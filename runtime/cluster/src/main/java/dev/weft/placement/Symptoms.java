@@ -1,0 +1,133 @@
+package dev.weft.placement;
+
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+
+/** What one incarnation's {@link Lag} has lately shown, beside that of the typical node. Times are in milliseconds. */
+final class Symptoms {
+    /** A node stalls once it has stood still for this much more than it is allowed to. That takes several gaps, however long they are. */
+    private static final double MOST_STALLED = 1_000;
+
+    /** It may stand still for this share of the time, and for a multiple of the typical node's share. */
+    private static final double ALLOWED_SHARE = 0.08;
+
+    private static final int TIMES_TYPICAL_SHARE = 2;
+
+    /** A node lags while work waits this long, and many times as long as on the typical node. */
+    private static final double LONG_WAIT = 100;
+
+    private static final int TIMES_TYPICAL_WAIT = 8;
+
+    /** If the typical node is busier than this, the cluster is full or cold. Its queue then gathers at one node merely by chance. */
+    private static final double MOST_TYPICAL_LOAD = 0.5;
+
+    /** A process that is younger than these is loading and compiling its code. */
+    private static final long AGE_TO_STALL = 5_000;
+
+    private static final long AGE_TO_LAG = 15_000;
+
+    private static final double MOST_LAGGED = 10_000;
+
+    /** The means go by about this much of the past. */
+    private static final double MEMORY = 2_000;
+
+    /** The medians of some nodes' means. */
+    record Typical(double stalledShare, double meanWait, double load) {
+        static Typical of(List<Symptoms> nodes) {
+            return new Typical(
+                    median(nodes, node -> node.stalledShare),
+                    median(nodes, node -> node.meanWait),
+                    median(nodes, node -> node.load));
+        }
+
+        private static double median(List<Symptoms> nodes, ToDoubleFunction<Symptoms> measure) {
+            double[] sorted = nodes.stream().mapToDouble(measure).sorted().toArray();
+            return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
+        }
+    }
+
+    private Lag last;
+
+    /** What has been reported since the last {@link #weigh}. */
+    private Lag news = Lag.NONE;
+
+    private double stalledShare;
+    private double meanWait;
+    private double ran;
+    private double load;
+
+    private double stalled;
+    private double lagged;
+    private boolean lags;
+    private long wellFor;
+
+    Symptoms(Lag first) {
+        last = first;
+    }
+
+    void hear(Lag now) {
+        if (now.millis() <= last.millis()) {
+            news = Lag.NONE;
+            return;
+        }
+        news = now.since(last);
+        last = now;
+        stalledShare = blend(stalledShare, news.stalledMillis());
+        meanWait = blend(meanWait, news.waitArea());
+        ran = blend(ran, news.ranMillis());
+        load = blend(load, news.wantedMillis());
+    }
+
+    private double blend(double mean, long sum) {
+        return mean + (sum - mean * news.millis()) / Math.max(MEMORY, (double) news.millis());
+    }
+
+    /** @param isSettled false while the cluster gets over the loss of a node, when queues say little */
+    void weigh(Typical typical, boolean isSettled) {
+        long millis = news.millis();
+        if (millis == 0) {
+            return;
+        }
+        double allowed = (ALLOWED_SHARE + TIMES_TYPICAL_SHARE * typical.stalledShare) * millis;
+        stalled = last.millis() < AGE_TO_STALL
+                ? 0
+                : Math.clamp(stalled + news.stalledMillis() - allowed, 0, MOST_STALLED);
+        lags = isSettled
+                && last.millis() >= AGE_TO_LAG
+                && typical.load < MOST_TYPICAL_LOAD
+                && news.waitArea() >= Math.max(LONG_WAIT, TIMES_TYPICAL_WAIT * typical.meanWait) * millis;
+        lagged = Math.clamp(lagged + (lags ? millis : -millis), 0, MOST_LAGGED);
+        wellFor = isTroubled() ? 0 : wellFor + millis;
+    }
+
+    boolean stalls() {
+        return stalled == MOST_STALLED;
+    }
+
+    /** Whether it lags now, and has for that much longer than it has kept up. */
+    boolean hasLaggedFor(long millis) {
+        return lags && lagged >= millis;
+    }
+
+    /** Whether it shows more than one hiccup would. */
+    boolean isTroubled() {
+        return stalled >= MOST_STALLED / 2 || lagged >= MEMORY;
+    }
+
+    long wellFor() {
+        return wellFor;
+    }
+
+    /** The share of the time in which its loop has wanted a core that it has had one. */
+    double shareOfCore() {
+        return load <= 0 ? 1 : ran / load;
+    }
+
+    double meanWait() {
+        return meanWait;
+    }
+
+    int hotShard() {
+        return last.hotShard();
+    }
+}

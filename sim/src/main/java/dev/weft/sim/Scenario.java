@@ -51,6 +51,8 @@ enum Scenario {
     STUTTERING_CALLEE(5, Scripts::stutteringCallee),
     STRAGGLER_GOES_ON(5, scripts -> scripts.stragglers().goesOn()),
     STRAGGLER_RECOVERS(5, scripts -> scripts.stragglers().recovers()),
+    NODES_STUTTER(6, scripts -> scripts.stutters().recoverAndRelapse()),
+    TRACKERS_STUTTER(100, scripts -> scripts.interrupts().trackersStutter()),
     CALLERS_OUT_OF_REACH(100, scripts -> scripts.interrupts().callersOutOfReach()),
     HEAD_CUT_OFF(100, scripts -> scripts.interrupts().headCutOff()),
     TRACKERS_AND_CALLERS_LOST(100, scripts -> scripts.interrupts().trackersAndCallersLost()),

@@ -270,6 +270,12 @@ class SimulationTest {
     }
 
     @Test
+    void nodesThatStutterLoseTheirShardsAndTrackersAndFailNoThread() throws InterruptedException {
+        assertPasses(6, Scenario.NODES_STUTTER);
+        assertPasses(2, Scenario.TRACKERS_STUTTER);
+    }
+
+    @Test
     void aShortLapseOfEveryLeaseFailsNoThreadInALargeCluster() throws InterruptedException {
         assertPasses(4, Scenario.SHORT_LAPSE);
     }

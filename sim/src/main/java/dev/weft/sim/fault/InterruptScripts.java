@@ -146,6 +146,22 @@ public final class InterruptScripts {
         startSleepers();
         MemberHost lost = owner.apply(objects.get(CALLERS + 1));
         faults.planPowerCut(lost.machine, 2 * SECOND, 20 * SECOND);
+        expectTwoHops();
+    }
+
+    /** Some machines stutter, and then stand still just as the interrupts are sent. Those must not go their way. */
+    public void trackersStutter() {
+        startSleepers();
+        List<Host> slow = objects.subList(CALLERS + 1, CALLERS + 4).stream()
+                .flatMap(ref -> owner.apply(ref).machine.hosts.stream())
+                .toList();
+        for (Host host : slow) {
+            faults.after(5_600 * MILLI, () -> faults.stutter(host, 300 * MILLI, 16 * SECOND));
+        }
+        expectTwoHops();
+    }
+
+    private void expectTwoHops() {
         faults.after(12 * SECOND, workload::stop);
         faults.after(20 * SECOND, () -> {
             int before = copiesSent();

@@ -62,6 +62,10 @@ public final class Scripts {
         return new StragglerScripts(cluster, faults, workload, this);
     }
 
+    public StutterScripts stutters() {
+        return new StutterScripts(cluster, faults, workload, this);
+    }
+
     public TravelScripts travels() {
         return new TravelScripts(cluster, faults, workload, this);
     }
@@ -592,7 +596,7 @@ public final class Scripts {
     }
 
     /** The newest that any member has. */
-    private View view() {
+    View view() {
         return cluster.members.stream()
                 .filter(member -> member.stack() != null)
                 .map(member -> stack(member).membership.view())

@@ -1,0 +1,57 @@
+package dev.weft.sim.fault;
+
+import static dev.weft.sim.world.Timeline.MILLI;
+import static dev.weft.sim.world.Timeline.SECOND;
+
+import dev.weft.placement.Layout;
+import dev.weft.placement.Node;
+import dev.weft.sim.cluster.Cluster;
+import dev.weft.sim.cluster.MemberHost;
+import dev.weft.sim.load.Workload;
+import dev.weft.sim.world.Timeline;
+import java.util.List;
+
+/** Nodes stand still again and again, each time too briefly to lose anything. */
+public final class StutterScripts {
+    private final Cluster cluster;
+    private final Timeline timeline;
+    private final Faults faults;
+    private final Workload workload;
+    private final Scripts scripts;
+
+    StutterScripts(Cluster cluster, Faults faults, Workload workload, Scripts scripts) {
+        this.cluster = cluster;
+        this.timeline = cluster.timeline;
+        this.faults = faults;
+        this.workload = workload;
+        this.scripts = scripts;
+    }
+
+    /** Two nodes stutter, recover and relapse. The weather takes that for mild, so no thread may fail. */
+    public void recoverAndRelapse() {
+        cluster.members.forEach(scripts::mustStay);
+        List<MemberHost> nodes = scripts.objectsApart(2).stream().map(scripts::owner).toList();
+        for (MemberHost node : nodes) {
+            long stop = timeline.between(100 * MILLI, 300 * MILLI);
+            faults.after(5 * SECOND, () -> faults.stutter(node, stop, 10 * SECOND));
+            faults.after(70 * SECOND, () -> faults.stutter(node, stop, 10 * SECOND));
+        }
+        faults.after(20 * SECOND, workload::stop);
+        faults.after(55 * SECOND, () -> workload.begin(cluster));
+        faults.after(80 * SECOND, workload::stop);
+        List.of(12, 44, 77, 139).forEach(second -> faults.after(second * SECOND, () -> expect(nodes, true, second)));
+        List.of(69, 165).forEach(second -> faults.after(second * SECOND, () -> expect(nodes, false, second)));
+    }
+
+    private void expect(List<MemberHost> stuttering, boolean areSlow, int second) {
+        Layout layout = (Layout) scripts.view().shards();
+        for (Node node : layout.nodes()) {
+            boolean isSlow = areSlow && stuttering.stream().anyMatch(host -> host.name.equals(node.name()));
+            int led = layout.loads().get(node.id()).primaries();
+            scripts.expect(
+                    node.slow() == isSlow && (led == 0) == isSlow,
+                    "Progress",
+                    "after " + second + " s, " + node.name() + " is " + node.speed() + " and leads " + led + " shards");
+        }
+    }
+}

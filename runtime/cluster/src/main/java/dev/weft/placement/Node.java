@@ -78,7 +78,7 @@ public record Node(
 
     /** Whether its primaries go for its own relief, and not for balance. */
     public boolean needsRelief() {
-        return leaving() || speed != Speed.USUAL || condition == Condition.STALLING;
+        return leaving() || speed != Speed.USUAL;
     }
 
     /** Whether it may be given copies and primaries. */

@@ -59,7 +59,6 @@ public final class SlowNodes {
 
         long probation = PROBATION;
         long judgedAt = -BETWEEN_VERDICTS;
-        double waitWhenJudged;
 
         /** To be marked again before this is a relapse. */
         long watchedUntil;
@@ -108,7 +107,6 @@ public final class SlowNodes {
             }
             if (verdict != null) {
                 patient.file.judgedAt = now;
-                patient.file.waitWhenJudged = patient.symptoms.meanWait();
                 verdicts.add(verdict);
             }
         }
@@ -152,8 +150,7 @@ public final class SlowNodes {
         if (symptoms.stalls()) {
             return mark(now, patient, Speed.SLOW, "it keeps standing still");
         }
-        boolean isCatchingUp = speed == Speed.BEHIND && symptoms.meanWait() < 0.9 * patient.file.waitWhenJudged;
-        if (isCatchingUp || !symptoms.hasLaggedFor(LAG_IF_STARVED)) {
+        if (!symptoms.hasLaggedFor(LAG_IF_STARVED)) {
             return null;
         }
         String why = "work waits there for " + Math.round(symptoms.meanWait()) + " ms, and it gets "

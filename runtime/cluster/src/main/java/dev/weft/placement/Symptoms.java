@@ -31,6 +31,9 @@ final class Symptoms {
     /** The means go by about this much of the past. */
     private static final double MEMORY = 2_000;
 
+    /** A queue that shrinks more slowly than in this time is as good as standing. */
+    private static final double MEMORY_OF_WORST = 60_000;
+
     /** The medians of some nodes' means. */
     record Typical(double stalledShare, double meanWait, double load) {
         static Typical of(List<Symptoms> nodes) {
@@ -59,6 +62,7 @@ final class Symptoms {
     private double stalled;
     private double lagged;
     private boolean lags;
+    private double worstWait;
     private long wellFor;
 
     Symptoms(Lag first) {
@@ -97,6 +101,7 @@ final class Symptoms {
                 && typical.load < MOST_TYPICAL_LOAD
                 && news.waitArea() >= Math.max(LONG_WAIT, TIMES_TYPICAL_WAIT * typical.meanWait) * millis;
         lagged = Math.clamp(lagged + (lags ? millis : -millis), 0, MOST_LAGGED);
+        worstWait = lagged == 0 ? 0 : Math.max(meanWait, worstWait * Math.exp(-millis / MEMORY_OF_WORST));
         wellFor = isTroubled() ? 0 : wellFor + millis;
     }
 
@@ -104,9 +109,9 @@ final class Symptoms {
         return stalled == MOST_STALLED;
     }
 
-    /** Whether it lags now, and has for that much longer than it has kept up. */
+    /** Whether it lags now, has for that much longer than it has kept up, and is not catching up. */
     boolean hasLaggedFor(long millis) {
-        return lags && lagged >= millis;
+        return lags && lagged >= millis && meanWait >= 0.9 * worstWait;
     }
 
     /** Whether it shows more than one hiccup would. */

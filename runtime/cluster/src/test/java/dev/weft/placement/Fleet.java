@@ -67,12 +67,16 @@ final class Fleet {
             // Any host withholds a little now and then.
             stopped = Math.max(stopped, random.nextInt(10) == 0 ? 40 + random.nextInt(60) : 0);
             double can = core * CORE * (STEP - stopped) / 1_000;
-            double asked = Arrays.stream(led).mapToDouble(shard -> backlog[shard] += rates[shard] * STEP / 1e3).sum();
+            double asked = Arrays.stream(led)
+                    .mapToDouble(shard -> backlog[shard] += rates[shard] * STEP / 1e3)
+                    .sum();
             double done = Math.min(can, asked);
             Arrays.stream(led).forEach(shard -> backlog[shard] *= asked == 0 ? 0 : 1 - done / asked);
             double wait = extraWait + 1_000 * (asked - done) / (core * CORE);
             double ran = 1_000 * done / CORE;
-            int hot = Arrays.stream(led).reduce((one, other) -> rates[other] > rates[one] ? other : one).orElse(Lag.NO_SHARD);
+            int hot = Arrays.stream(led)
+                    .reduce((one, other) -> rates[other] > rates[one] ? other : one)
+                    .orElse(Lag.NO_SHARD);
             lag = new Lag(
                     lag.millis() + STEP,
                     lag.stalledMillis() + stopped,
@@ -121,7 +125,12 @@ final class Fleet {
 
     void join(Host host) {
         host.incarnation = ++epoch;
-        placer.joined(epoch, "n%04d".formatted(host.id), new Location("m%04d".formatted(host.id % machines), ""), "", new byte[0]);
+        placer.joined(
+                epoch,
+                "n%04d".formatted(host.id),
+                new Location("m%04d".formatted(host.id % machines), ""),
+                "",
+                new byte[0]);
     }
 
     List<Host> onMachines(IntPredicate which) {
@@ -149,7 +158,8 @@ final class Fleet {
     void run(long millis) {
         for (long end = now + millis; now < end; now += STEP) {
             Layout layout = placer.layout();
-            List<IntStream.Builder> led = hosts.stream().map(_ -> IntStream.builder()).toList();
+            List<IntStream.Builder> led =
+                    hosts.stream().map(_ -> IntStream.builder()).toList();
             for (int shard = 0; shard < layout.count(); shard++) {
                 if (layout.entry(shard).primary() != Node.NONE) {
                     led.get(layout.entry(shard).primary()).add(shard);

@@ -17,7 +17,12 @@ class SlowNodesTest {
 
     private static void assertSavesDoWithoutSlowNodes(Fleet fleet) {
         Layout layout = fleet.placer.layout();
-        assertThat(layout.shards(entry -> entry.voters().intStream().filter(id -> !layout.node(id).slow()).count() < 2))
+        assertThat(layout.shards(entry -> entry.voters()
+                                        .intStream()
+                                        .filter(id -> !layout.node(id).slow())
+                                        .count()
+                                < 2)
+                        .toIntArray())
                 .as("the shards whose saves need a slow node")
                 .isEmpty();
         assertThat(fleet.placer.ready()).isTrue();
@@ -54,11 +59,16 @@ class SlowNodesTest {
     void aSlowMachinesWorkGoesToManyOthers() {
         Fleet fleet = Fleet.warm(400, 100);
         List<Host> starved = fleet.onMachines(machine -> machine == 50);
-        int[] shards = starved.stream().flatMapToInt(host -> IntStream.of(host.led())).toArray();
+        int[] shards =
+                starved.stream().flatMapToInt(host -> IntStream.of(host.led())).toArray();
         starved.forEach(host -> host.stutter(300, 600));
         fleet.run(4_500);
         Layout layout = fleet.placer.layout();
-        assertThat(IntStream.of(shards).mapToObj(shard -> layout.node(layout.entry(shard).primary()).machine()).distinct().count())
+        assertThat(IntStream.of(shards)
+                        .mapToObj(shard ->
+                                layout.node(layout.entry(shard).primary()).machine())
+                        .distinct()
+                        .count())
                 .isGreaterThanOrEqualTo(12);
     }
 
@@ -110,7 +120,9 @@ class SlowNodesTest {
         host.stutter(300, 600);
         host.stopsOnlyWhileItLeads = true;
         fleet.run(60 * MINUTE);
-        assertThat(fleet.verdicts).filteredOn(verdict -> verdict.speed() == Speed.SLOW).hasSizeBetween(9, 11);
+        assertThat(fleet.verdicts)
+                .filteredOn(verdict -> verdict.speed() == Speed.SLOW)
+                .hasSizeBetween(9, 11);
     }
 
     @Test

@@ -77,12 +77,15 @@ public final class Faults {
     /** The host stands still for half of the time, in stops of that length. That is one mild fault. */
     void stutter(Host host, long stopNanos, long nanos) {
         pending++;
-        strike(Fault.BLIPS, nanos, () -> new Strike(List.of(host), true, () -> {
-            for (long at = 0; at + stopNanos < nanos; at += 2 * stopNanos) {
-                timeline.after(at, () -> timeline.after(stopNanos, pause(host)));
-            }
-            return () -> {};
-        }));
+        strike(
+                Fault.BLIPS,
+                nanos,
+                () -> new Strike(List.of(host), true, () -> {
+                    for (long at = 0; at + stopNanos < nanos; at += 2 * stopNanos) {
+                        timeline.after(at, () -> timeline.after(stopNanos, pause(host)));
+                    }
+                    return () -> {};
+                }));
     }
 
     void cutPower(Machine machine, long nanos) {

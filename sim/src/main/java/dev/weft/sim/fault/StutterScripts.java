@@ -30,7 +30,8 @@ public final class StutterScripts {
     /** Two nodes stutter, recover and relapse. The weather takes that for mild, so no thread may fail. */
     public void recoverAndRelapse() {
         cluster.members.forEach(scripts::mustStay);
-        List<MemberHost> nodes = scripts.objectsApart(2).stream().map(scripts::owner).toList();
+        List<MemberHost> nodes =
+                scripts.objectsApart(2).stream().map(scripts::owner).toList();
         for (MemberHost node : nodes) {
             long stop = timeline.between(100 * MILLI, 300 * MILLI);
             faults.after(5 * SECOND, () -> faults.stutter(node, stop, 10 * SECOND));

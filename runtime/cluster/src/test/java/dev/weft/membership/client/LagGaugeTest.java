@@ -43,7 +43,8 @@ class LagGaugeTest {
         void idle(int millis) {
             for (int i = 0; i < millis; i++) {
                 now += MILLI;
-                List<Alarm> due = alarms.stream().filter(alarm -> alarm.at <= now).toList();
+                List<Alarm> due =
+                        alarms.stream().filter(alarm -> alarm.at <= now).toList();
                 alarms.removeAll(due);
                 due.forEach(alarm -> alarm.task.run());
                 wakeUps += due.size();

@@ -527,7 +527,7 @@ public final class Scripts {
         faults.after(60 * SECOND, () -> expect(served(node) >= share - 1, "Progress", node + " lacks its share"));
     }
 
-    private long served(MemberHost node) {
+    long served(MemberHost node) {
         View view = view();
         return IntStream.range(0, view.shards().count())
                 .mapToObj(shard -> view.member(view.shards().primary(shard)))

@@ -27,12 +27,16 @@ public final class StragglerScripts {
         this.scripts = scripts;
     }
 
-    /** It must be evicted within 5 s, and then be left alone though it goes on stalling. */
+    /** Within 5 s it must have handed all its shards over, which is rare, or be evicted. It is then left alone though it goes on stalling. */
     public void goesOn() {
+        MemberHost node = scripts.owner(workload.hotObject());
         stall(15);
-        for (long seconds : List.of(5, 20)) {
-            expectEvictions(seconds, List.of("it was frozen for most of the time"));
-        }
+        faults.after(6 * SECOND, () -> {
+            boolean hasHandedOver = evictions.isEmpty() && scripts.served(node) == 0;
+            List<String> reasons = hasHandedOver ? List.of() : List.of("it was frozen for most of the time");
+            checkEvictions(5, reasons);
+            faults.after(15 * SECOND, () -> checkEvictions(20, reasons));
+        });
     }
 
     /** The controllers' disks stall too, so its report takes effect only when it has been running well for seconds. */
@@ -65,11 +69,13 @@ public final class StragglerScripts {
 
     /** The time counts from the first pause. */
     private void expectEvictions(long seconds, List<String> reasons) {
-        faults.after(
-                (1 + seconds) * SECOND,
-                () -> scripts.expect(
-                        evictions.equals(reasons),
-                        "Progress",
-                        "after " + seconds + " s the stalling node's evictions are " + evictions + ", not " + reasons));
+        faults.after((1 + seconds) * SECOND, () -> checkEvictions(seconds, reasons));
+    }
+
+    private void checkEvictions(long seconds, List<String> reasons) {
+        scripts.expect(
+                evictions.equals(reasons),
+                "Progress",
+                "after " + seconds + " s the stalling node's evictions are " + evictions + ", not " + reasons);
     }
 }

@@ -3,6 +3,7 @@ package dev.weft.console;
 import dev.weft.config.ClusterConfig;
 import dev.weft.config.Credentials;
 import dev.weft.config.HttpTokens;
+import dev.weft.inspect.LockState;
 import dev.weft.inspect.RecentCalls;
 import dev.weft.inspect.ThreadState;
 import dev.weft.member.MemberOptions;
@@ -44,6 +45,7 @@ public final class ConsoleServer implements AutoCloseable {
             "feed",
             "format",
             "json",
+            "kept",
             "lists",
             "objects",
             "overview",
@@ -198,7 +200,8 @@ public final class ConsoleServer implements AutoCloseable {
 
     private Response locks(Request request) throws InterruptedException {
         int limit = request.number("limit", 20, ThreadList.MAX_LIMIT);
-        return Response.json(LockList.of(surveyor.begin(), request.text("object"), limit));
+        int named = request.number("named", LockState.NAMED, LockState.MOST_NAMED);
+        return Response.json(LockList.of(surveyor.begin(), request.text("object"), limit, named));
     }
 
     private Response slow(Request request) throws InterruptedException {

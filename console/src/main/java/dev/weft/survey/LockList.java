@@ -42,9 +42,18 @@ public record LockList(
     public record Hot(String object, String member, int callsPerSecond, int queuedPerSecond) {}
 
     public static LockList of(Survey survey, String object, int limit) throws InterruptedException {
+        return of(survey, object, limit, LockState.NAMED);
+    }
+
+    /** Names that many threads of each queue, and of each lock's waiters. */
+    public static LockList of(Survey survey, String object, int limit, int named) throws InterruptedException {
+        if ((long) limit * named > (long) ThreadList.MAX_LIMIT * LockState.NAMED) {
+            throw new IllegalArgumentException(
+                    "that many locks cannot each name " + named + " threads; lower the limit");
+        }
         ThreadList.requireLimit(limit);
         // One more than the limit shows whether any is left out.
-        List<From<LockState>> wanted = survey.askAll(new Query.Locks(object, limit + 1), LockState::read);
+        List<From<LockState>> wanted = survey.askAll(new Query.Locks(object, limit + 1, named), LockState::read);
         List<From<HotObject>> busy = survey.askAll(new Query.Hottest(object, limit + 1), HotObject::read);
         List<Lock> locks = wanted.stream()
                 .sorted(Comparator.comparing(found -> found.row().rank(), LockState.Rank.MOST_WANTED_FIRST))

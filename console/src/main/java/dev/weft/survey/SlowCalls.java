@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
 
 /**
@@ -74,7 +75,7 @@ public record SlowCalls(
                 minutes,
                 methods(sums, by, limit),
                 busiest(answers, sums, by, limit),
-                slowest(survey, answers, by, limit),
+                slowest(survey, answers, by, minutes, limit),
                 survey.coverage());
     }
 
@@ -130,12 +131,16 @@ public record SlowCalls(
                 Millis.of(key.sum(), key.calls()));
     }
 
-    private static List<Call> slowest(Survey survey, List<From<RecentCalls>> answers, CallTime.Rank by, int limit) {
+    private static List<Call> slowest(
+            Survey survey, List<From<RecentCalls>> answers, CallTime.Rank by, int minutes, int limit) {
         Comparator<From<RecentCalls.Call>> slowestFirst =
                 Comparator.comparingLong(call -> -call.row().time().get(by));
         Map<Target, From<RecentCalls.Call>> slowest = new HashMap<>();
         for (From<RecentCalls> answer : answers) {
             for (RecentCalls.Call call : answer.row().slowest()) {
+                if (call.agoMillis() > TimeUnit.MINUTES.toMillis(minutes)) {
+                    continue; // a member gives each of its minutes that reaches into the period
+                }
                 slowest.merge(
                         new Target(call.method(), call.key()),
                         new From<>(answer.member(), call),

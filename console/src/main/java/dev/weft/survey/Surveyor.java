@@ -128,10 +128,12 @@ public final class Surveyor implements AutoCloseable {
     private final class Line implements Network.Receiver {
         final long member;
         final Map<Long, BlockingQueue<Event>> awaited = new HashMap<>();
+        private final boolean isNode;
         private final Network.Connection connection;
 
         Line(MemberInfo info) {
             member = info.incarnation();
+            isNode = info.profile().isNode();
             connection = network.connect(info.profile().address(), this);
         }
 
@@ -145,8 +147,10 @@ public final class Surveyor implements AutoCloseable {
         @Override
         public void received(In frame) {
             long number = frame.varint();
-            if (frame.varint() != member) {
-                hangUp("it was evicted, and has joined again");
+            long answerer = frame.varint();
+            // A client that is only joining has no threads, so nothing is missing without it.
+            if (answerer != member && (answerer != 0 || isNode)) {
+                hangUp(answerer == 0 ? "it is joining" : "it was evicted, and has joined again");
                 return;
             }
             boolean last = frame.bool();

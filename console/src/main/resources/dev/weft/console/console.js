@@ -2,7 +2,8 @@
 
 import {forgetToken, isSignedIn, keepToken, tokenEvents} from './api.js';
 import {$, make, redraw} from './dom.js';
-import {deadlocks, locks, threads} from './lists.js';
+import {forgetChoices, kept} from './kept.js';
+import {deadlocks, listedLock, locks, threads} from './lists.js';
 import {forgetObjects} from './objects.js';
 import {drawHealth, overview} from './overview.js';
 import {slow} from './slow.js';
@@ -12,7 +13,7 @@ import {warnings} from './warnings.js';
 const TICK_MILLIS = 200;
 
 const lists = [deadlocks, threads, locks, slow];
-const feeds = [overview, stack, ...lists];
+const feeds = [overview, stack, listedLock, ...lists];
 let wasStale = false;
 
 function showTrouble(lines) {
@@ -38,6 +39,7 @@ function tick() {
 function signOut(...reasons) {
   forgetToken();
   choose(undefined);
+  forgetChoices();
   forgetObjects();
   feeds.forEach(feed => feed.clear());
   drawHealth();
@@ -56,12 +58,13 @@ $('logout').addEventListener('click', () => signOut());
 tokenEvents.addEventListener('rejected', ({detail: status}) => signOut(status === 403
   ? 'That is the dispatchers\' token, which only runs calls. Sign in with http.token.'
   : 'That is not this cluster\'s token.'));
-document.addEventListener('threadchange', () => [stack, ...lists].forEach(feed => feed.refreshSoon()));
+document.addEventListener('threadchange', () => [stack, listedLock, ...lists].forEach(feed => feed.refreshSoon()));
 document.addEventListener('visibilitychange', tick);
 
 // The thread's panel sticks just below the header and its warnings, whose height varies.
 new ResizeObserver(() => document.documentElement.style.setProperty('--top', `${$('top').offsetHeight}px`)).observe($('top'));
 
+if (isSignedIn() && kept.thread) choose(kept.thread);
 setInterval(tick, TICK_MILLIS);
 tick();
 $('token').focus();

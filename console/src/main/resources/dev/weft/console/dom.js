@@ -1,5 +1,7 @@
 // Builds and updates the page's elements. Users' text only ever becomes text nodes and attribute values.
 
+import {visible} from './format.js';
+
 export const $ = id => document.getElementById(id);
 
 const isShown = child => child != null && child !== false && child !== '';
@@ -15,8 +17,29 @@ export const pill = (text, tone = text) => make('span', `pill ${tone}`, text);
 
 export const titled = (title, element) => Object.assign(element, {title: title ?? ''});
 
-// Shows a Java name without its package, which is left to the tooltip.
-export const brief = (className, name) => titled(name, make('span', className, name?.replace(/^(?:[a-z_]\w*\.)+/, '') ?? '–'));
+// By a class's simple name: the packages in which the page has met it.
+const packages = new Map();
+
+// Gives the package, the class and the rest.
+const partsOf = name => name.match(/^((?:[a-z_]\w*\.)*)([^.[(]*)(.*)$/s).slice(1);
+
+// Shows a Java name without its package, which is left to the tooltip. A redraw puts it back if another package has such a class.
+export function brief(className, name) {
+  if (name == null) return make('span', className, '–');
+  const [home, type, rest] = partsOf(name);
+  packages.set(type, (packages.get(type) ?? new Set()).add(home));
+  return titled(name, make('span', `${className} brief`, visible(type + rest)));
+}
+
+function restorePackages(model) {
+  for (const element of model.querySelectorAll('.brief')) {
+    if (packages.get(partsOf(element.title)[1]).size > 1) element.textContent = visible(element.title);
+  }
+  return model;
+}
+
+// Shows a name that a user has chosen.
+export const named = name => make('bdi', 'name', visible(name ?? '–'));
 
 // An element with a key stands for one thing. No redraw uses it for another, so focus and clicks stay with that thing.
 export function keyed(key, element) {
@@ -38,7 +61,7 @@ export function table(id, headings, rows, whenEmpty) {
 // Gives the element these children. Only what differs is changed, which keeps selected text, focus and scrolling.
 // The given elements may be thrown away, so they must have no listeners.
 export function redraw(id, ...children) {
-  updateChildren($(id), make('div', '', ...children));
+  updateChildren($(id), restorePackages(make('div', '', ...children)));
 }
 
 function updateChildren(parent, model) {

@@ -1,4 +1,9 @@
-// Writes numbers for people. A number that is not known is a dash.
+// Writes numbers and texts for people. A number that is not known is a dash.
+
+const escaped = unit => `\\u${unit.charCodeAt(0).toString(16).padStart(4, '0')}`;
+
+// Escapes what cannot be seen, looks like a space, or turns the text around.
+export const visible = text => text.replace(/(?! )[\s\p{C}\p{DI}]/gu, letter => letter.split('').map(escaped).join(''));
 
 export const count = number => number == null ? '–' : Math.round(number).toLocaleString('en');
 

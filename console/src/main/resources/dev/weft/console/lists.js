@@ -1,8 +1,10 @@
 // Draws the threads, the locks and the deadlocks.
 
-import {$, brief, keyed, make, pill, redraw, table, titled} from './dom.js';
-import {count, time} from './format.js';
-import {listFeed} from './paging.js';
+import {$, brief, keyed, make, named, pill, redraw, table, titled} from './dom.js';
+import {Feed} from './feed.js';
+import {count, time, visible} from './format.js';
+import {keep, kept} from './kept.js';
+import {EVERY_MILLIS, listFeed} from './paging.js';
 import {chooseAndFocus, threadLink} from './thread.js';
 
 const THREAD_ID = /^\d+-\d+$/;
@@ -11,16 +13,23 @@ const THREAD_ID = /^\d+-\d+$/;
 const NAMED = 3;
 
 // The lock's line that the threads are narrowed to, until their search is changed: {object, state}.
-let listed;
+let listed = kept.listed;
 
-// The search also finds threads that have only passed the object, so a line needs all that it finds.
-export const threads = listFeed('threads', {search: 'search', state: 'state'}, 50, drawThreads, () => Boolean(listed));
+// The most of a line that the console names.
+const MOST_NAMED = 10_000;
+
+// That lock, with its lines in their order. The threads are asked for after each answer, so that the two fit.
+export const listedLock = new Feed(() => listed && `locks?${new URLSearchParams({object: listed.object, named: MOST_NAMED})}`,
+  EVERY_MILLIS, () => threads.refresh());
+
+// An object also finds threads that have only passed it, so a line needs all that it finds.
+export const threads = listFeed('threads', {search: 'search', state: 'state'}, 50, drawThreads, () => listed);
 export const locks = listFeed('locks', {object: 'object'}, 20, drawLocks);
 export const deadlocks = listFeed('deadlocks', {}, undefined, drawDeadlocks);
 
 // The lock names the first of its line. The others follow by how long they have been in it.
 function inLine(found, {object, state}) {
-  const lock = locks.report?.locks.find(each => each.object === object);
+  const lock = listedLock.report?.locks.find(each => each.object === object);
   const places = new Map((state === 'blocked' ? lock?.queue : lock?.waiters)?.map((id, place) => [id, place]));
   const placeOf = thread => places.get(thread.id) ?? places.size;
   return found.filter(thread => thread.object === object)
@@ -28,12 +37,13 @@ function inLine(found, {object, state}) {
 }
 
 function drawThreads(report, limit) {
+  if (listed && !listedLock.report && !listedLock.error) return false;
   const found = listed ? inLine(report.threads, listed) : report.threads;
   const threads = found.slice(0, limit);
   const matching = listed ? found.length : report.matching;
   redraw('matching', `${count(threads.length)} of ${count(matching)}`);
   table('threads', ['ID', 'Name', 'State', 'On', 'Object', '#Locks', '#Age'], threads.map(thread => [
-    thread.id, threadLink(thread.id), titled(thread.name, make('bdi', '', thread.name ?? '–')), pill(thread.state),
+    thread.id, threadLink(thread.id), named(thread.name), pill(thread.state),
     thread.member ?? '–', brief('object', thread.waitsFor ?? thread.object), count(thread.holds.length), time(thread.ageMillis)]), 'No thread matches.');
   return matching > threads.length;
 }
@@ -60,7 +70,7 @@ function drawLocks({locks, moreLocks, hottest, moreHottest}) {
 function drawDeadlocks({deadlocks}) {
   const link = ({thread, name, object, member, millis}) => [
     make('div', '',
-      make('div', '', threadLink(thread), ' ', make('b', '', name)),
+      make('div', '', threadLink(thread), ' ', make('b', '', named(name))),
       make('div', 'muted', `queued ${time(millis)} for `, brief('object', object), ` on ${member}`)),
     make('span', 'bad', '→')];
   $('deadlocks-card').hidden = deadlocks.length === 0;
@@ -70,17 +80,24 @@ function drawDeadlocks({deadlocks}) {
       make('span', 'muted', `back to ${cycle[0].thread}`, blockedBehind > 0 && `, with ${count(blockedBehind)} more behind`)))));
 }
 
+function list(line) {
+  listed = line;
+  keep({listed});
+  listedLock.clear();
+}
+
 $('locks').addEventListener('click', event => {
   const {object, state} = event.target.dataset;
   if (!object) return;
-  $('search').value = object;
+  $('search').value = visible(object);
   $('state').value = state;
   $('search').dispatchEvent(new Event('input'));
-  listed = {object, state};
+  keep({state});
+  list({object, state});
   $('search').focus();
 });
-$('search').addEventListener('input', () => listed = undefined);
-$('state').addEventListener('change', () => listed = undefined);
+$('search').addEventListener('input', () => list(undefined));
+$('state').addEventListener('change', () => list(undefined));
 $('search').addEventListener('keydown', event => {
   const text = $('search').value.trim();
   if (event.key === 'Enter' && (THREAD_ID.test(text) || threads.report?.threads.some(thread => thread.id === text))) chooseAndFocus(text);

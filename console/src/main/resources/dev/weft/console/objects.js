@@ -2,6 +2,7 @@
 
 import {api} from './api.js';
 import {$, keyed, make, redraw} from './dom.js';
+import {visible} from './format.js';
 import {member, parseExactly, textOf} from './json.js';
 
 const LIMIT_MILLIS = 30_000;
@@ -20,10 +21,7 @@ function parse(text) {
 }
 
 // A key is shown in quotes if it could be mistaken without them, and can be entered so.
-const quoted = key => /^(?!")[^\s\p{C}]+(?: [^\s\p{C}]+)*$/u.test(key) ? key
-  : JSON.stringify(key).replace(/(?! )[\s\p{C}]/gu, letter => letter.split('').map(escaped).join(''));
-
-const escaped = unit => `\\u${unit.charCodeAt(0).toString(16).padStart(4, '0')}`;
+const quoted = key => /^(?!")\S+(?: \S+)*$/.test(key) && visible(key) === key ? key : visible(JSON.stringify(key));
 
 // With nothing entered, there is no key.
 function entered(text) {

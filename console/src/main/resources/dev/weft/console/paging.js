@@ -4,18 +4,18 @@ import {$} from './dom.js';
 import {Feed} from './feed.js';
 
 // Most lists make every member look at all its threads, so they are asked for less often than the counters.
-const EVERY_MILLIS = 7500;
+export const EVERY_MILLIS = 7500;
 const MAX_LIMIT = 100_000;
 
 // The card has the ID NAME-card. For each parameter, controls gives the ID of its input.
 // A list with a limit has a button NAME-more that doubles it, and draw(report, limit) says whether there is more.
-// While needsAll() holds, all is asked for, and draw keeps to the limit.
-export function listFeed(name, controls, firstLimit, draw, needsAll = () => false) {
+// While narrowed() gives parameters, those are asked with in place of the controls'. All is then asked for, and draw keeps to the limit.
+export function listFeed(name, controls, firstLimit, draw, narrowed = () => undefined) {
   const more = $(`${name}-more`);
   let limit = firstLimit;
   const query = () => new URLSearchParams([
-    ...Object.entries(controls).map(([parameter, id]) => [parameter, $(id).value.trim()]),
-    ...limit ? [['limit', needsAll() ? MAX_LIMIT : limit]] : []]);
+    ...narrowed() ? Object.entries(narrowed()) : Object.entries(controls).map(([parameter, id]) => [parameter, $(id).value.trim()]),
+    ...limit ? [['limit', narrowed() ? MAX_LIMIT : limit]] : []]);
   const feed = new Feed(() => `${name}?${query()}`, EVERY_MILLIS, ({report, error}) => {
     if (error) return;
     const hasMore = draw(report, limit);

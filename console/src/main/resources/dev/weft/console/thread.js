@@ -2,9 +2,10 @@
 // The highlight, the title, the stack and the buttons all change in one step, so they are always of one thread.
 
 import {api} from './api.js';
-import {$, brief, keyed, make, pill, redraw} from './dom.js';
+import {$, brief, keyed, make, named, pill, redraw} from './dom.js';
 import {Feed} from './feed.js';
 import {time} from './format.js';
+import {keep} from './kept.js';
 
 const ACTION_LIMIT_MILLIS = 45_000;
 
@@ -31,6 +32,7 @@ export function threadLink(id) {
 // With no ID, this closes the panel.
 export function choose(id) {
   chosen = id;
+  keep({thread: id});
   for (const link of document.querySelectorAll('[data-thread]')) link.classList.toggle('chosen', link.dataset.thread === id);
   stack.clear();
   stack.refresh();
@@ -60,7 +62,7 @@ export function drawThread() {
   $('outcome').hidden = !message;
   $('thread').classList.toggle('open', Boolean(chosen));
   $('path').classList.toggle('stale', Boolean(shown) && stack.isStale);
-  redraw('title', `Thread ${chosen ?? ''}`, ...shown?.thread.name ? [' · ', make('bdi', '', shown.thread.name)] : []);
+  redraw('title', `Thread ${chosen ?? ''}`, ...shown?.thread.name ? [' · ', named(shown.thread.name)] : []);
   redraw('outcome', message);
   redraw('path', shown ? describePath(shown) : make('p', 'muted',
     chosen ? stack.error?.message ?? 'Looking for it…' : 'Choose a thread to see its path across the nodes.'));

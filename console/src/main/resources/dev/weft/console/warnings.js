@@ -25,7 +25,7 @@ export function warnings(lists) {
     return [overview.report ? `What is shown is out of date, from ${clock(overview.askedAt)}: ${why}.` : `Nothing can be shown: ${why}.`];
   }
   if (!overview.report) return [];
-  const {warnings, coverage} = overview.report;
+  const {warnings, coverage, members} = overview.report;
   const whyNotReady = withoutHastyAdvice(overview.report.whyNotReady);
   const fresh = feed => feed.isStale ? undefined : feed.report;
   const missing = [overview, ...lists].flatMap(feed => fresh(feed)?.coverage.missing ?? []);
@@ -34,12 +34,19 @@ export function warnings(lists) {
   return [...new Set([
     whyNotReady.length > 0 && `Not ready: ${whyNotReady.join('; ')}.`,
     ...coverage.down.map(gap => `${gap.member} is down (${gap.why}).`),
+    aboutNodes('Slow, so other nodes serve their shards', members.filter(member => member.slow)),
+    aboutNodes('Behind with their work, so other nodes take some of it', members.filter(member => member.behind)),
     ...[...Map.groupBy(missing, gap => gap.member).values()].map(([gap]) => `Partial answer: ${gap.member} is missing (${gap.why}).`),
     ...lists.filter(feed => feed.isStale).map(feed => `The faded lists are out of date: ${feed.error?.message ?? 'their answers are late'}.`),
     cycles.length > 0 && about('Deadlocked', cycles.flatMap(({cycle}) => cycle.map(link => link.thread))),
     stuck.length > 0 && about('Dead, but stuck in library code with their locks', stuck.map(thread => thread.id)),
     ...warnings.map(warning => `Warning: ${warning}.`),
   ].filter(Boolean))];
+}
+
+function aboutNodes(words, nodes) {
+  const more = nodes.length > 8 ? ` and ${count(nodes.length - 8)} more` : '';
+  return nodes.length > 0 && `${words}: ${nodes.slice(0, 8).map(node => node.name).join(', ')}${more}.`;
 }
 
 function about(words, ids) {

@@ -246,7 +246,7 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** @param nodeSpeeds by name, of the nodes that the controllers list */
+    /** Whether it is ready, and by name the speed of each node that the controllers list. */
     public record Condition(Optional<String> whyNotReady, Map<String, Speed> nodeSpeeds) {}
 
     public Condition condition() {

@@ -6,6 +6,7 @@ import dev.weft.net.Network;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +19,12 @@ public final class InspectionDesk implements Network {
 
     private final Network network;
     private final LongSupplier incarnation;
+    private final BooleanSupplier isNew;
     private Witness witness = (_, _) -> false;
 
-    public InspectionDesk(Network network, LongSupplier incarnation) {
+    /** While {@code isNew} holds, the process has never been a member. It then answers with no rows, as incarnation 0. */
+    public InspectionDesk(Network network, LongSupplier incarnation, BooleanSupplier isNew) {
+        this.isNew = isNew;
         this.network = network;
         this.incarnation = incarnation;
     }
@@ -91,7 +95,10 @@ public final class InspectionDesk implements Network {
             connection.close();
             return;
         }
-        if (!witness.answer(query, new Frames(connection, number, incarnation.getAsLong()))) {
+        Frames answer = new Frames(connection, number, incarnation.getAsLong());
+        if (isNew.getAsBoolean()) {
+            answer.end();
+        } else if (!witness.answer(query, answer)) {
             connection.close();
         }
     }

@@ -28,8 +28,10 @@ public record LockState(
         int waiting,
         List<ThreadId> waiters)
         implements Writable {
-    /** How many of a monitor's queue, and of its waiters, are named. */
+    /** How many of a monitor's queue, and of its waiters, are usually named. */
     public static final int NAMED = 20;
+
+    public static final int MOST_NAMED = 10_000;
 
     /** A monitor's place in a list. Members cut their lists in this order, and tools merge them in it. */
     public record Rank(boolean holderDead, int queued, int waiting, String object) {

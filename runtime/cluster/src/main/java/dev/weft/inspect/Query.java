@@ -34,7 +34,7 @@ public sealed interface Query extends Writable {
                         in.count());
             case 1 -> new Matching(in.bool() ? ThreadState.read(in) : null, in.string());
             case 2 -> new Describe(Encodings.list(in, ThreadId::read), in.bool());
-            case 3 -> new Locks(in.string(), in.count());
+            case 3 -> new Locks(in.string(), in.count(), in.count());
             case 4 -> new Queues();
             case 5 -> new Measure();
             case 6 -> new Interrupt(ThreadId.read(in), in.bool());
@@ -95,11 +95,11 @@ public sealed interface Query extends Writable {
         }
     }
 
-    /** A {@link LockState} for each of the most wanted monitors whose name contains the text. */
-    record Locks(String object, int limit) implements Query {
+    /** A {@link LockState} for each of the most wanted monitors whose name contains the text. Each names that many of its lines. */
+    record Locks(String object, int limit, int named) implements Query {
         @Override
         public void write(Out out) {
-            out.u8(3).string(object).varint(limit);
+            out.u8(3).string(object).varint(limit).varint(named);
         }
     }
 

@@ -47,7 +47,7 @@ public final class SlowNodes {
 
     private static final int NODES_PER_MILLI = 4;
 
-    /** @param keptShard see {@link Placer#judged} */
+    /** What is to be given to {@link Placer#judged}, and the reason for the log. */
     public record Verdict(long incarnation, Speed speed, int keptShard, String why) {}
 
     /** What is known of one node, through all its incarnations. */
@@ -74,6 +74,8 @@ public final class SlowNodes {
     private long lossAt = -3 * SETTLING;
 
     /**
+     * Call it often. It looks only when a look is due.
+     *
      * @param now never negative, and never falls
      * @param lags gives an incarnation's newest report, or {@link Lag#NONE}
      */

@@ -66,7 +66,7 @@ final class Dial implements TcpSocket.Listener {
         finish();
         boolean refused = cause instanceof Errors.NativeIoException failed
                 && failed.expectedErr() == Errors.ERROR_ECONNREFUSED_NEGATIVE;
-        connection.broke(refused ? Network.REFUSED : String.valueOf(cause));
+        connection.broke(refused ? Network.REFUSED : NettyConnection.inWords(cause));
     }
 
     private void finish() {

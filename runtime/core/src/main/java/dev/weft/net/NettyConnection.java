@@ -218,8 +218,15 @@ final class NettyConnection implements Network.Connection, TcpSocket.Listener, B
             broke(Network.MISMATCH + "the other end does not speak TLS with this cluster's certificate ("
                     + cause.getClass().getSimpleName() + "); check the address and the cluster's folder");
         } else {
-            broke(cause == null ? "closed by the other end" : cause.toString());
+            broke(cause == null ? "closed by the other end" : inWords(cause));
         }
+    }
+
+    /** Operators read the reason, in the tools and on the page. */
+    static String inWords(Throwable cause) {
+        return "the connection failed: "
+                + Objects.requireNonNullElse(
+                        cause.getMessage(), cause.getClass().getSimpleName());
     }
 
     private void reached() {

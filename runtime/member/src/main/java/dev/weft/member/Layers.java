@@ -50,7 +50,8 @@ public record Layers(
                 memory == null ? NodeMemory.NONE : memory,
                 processes,
                 random);
-        InspectionDesk desk = new InspectionDesk(network, membership::self);
+        InspectionDesk desk = new InspectionDesk(
+                network, membership::self, () -> membership.view().epoch() == 0);
         Links links = new ReliableLinks(desk, loop, membership);
         membership.workFrom(links::messagesSent);
         Shards shards = store == null || memory == null ? null : new Replicator(loop, links, membership, store, memory);

@@ -49,6 +49,7 @@ import dev.weft.thread.state.Outcome;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -183,6 +184,7 @@ final class LoneNode implements AutoCloseable {
             case "isRecovering" -> recovering;
             case "isDraining" -> draining;
             case "isClosed" -> false;
+            case "laggingNodes" -> LongSet.of();
             case "failedDisks" -> failedDisks;
             case "lacksQuorum" -> lacksQuorum;
             default -> 1;

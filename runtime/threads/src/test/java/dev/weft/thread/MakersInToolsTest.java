@@ -36,7 +36,8 @@ class MakersInToolsTest {
 
                 Queued edge = (Queued) ask(node, new Query.Queues()).getFirst();
                 assertThat(List.of(edge.thread(), edge.holder())).containsExactly(waiter.thread(), maker.thread());
-                LockState lock = (LockState) ask(node, new Query.Locks("", 10)).getFirst();
+                LockState lock = (LockState)
+                        ask(node, new Query.Locks("", 10, LockState.NAMED)).getFirst();
                 assertThat(lock.holder()).isEqualTo(maker.thread());
                 assertThat(lock.queue()).containsExactly(waiter.thread());
             } finally {

@@ -54,6 +54,19 @@ record Page(ChromeDriver browser) implements AutoCloseable {
         run("holding = new RegExp(arguments[0])", urlPattern);
     }
 
+    /** That script changes each {@code report} whose request matches, before the page has it. */
+    void alter(String urlPattern, String script) {
+        run("""
+                const [send, pattern] = [fetch, new RegExp(arguments[0])];
+                window.fetch = async (url, options) => {
+                  const response = await send(url, options);
+                  if (!pattern.test(url)) return response;
+                  const report = await response.json();
+                  %s;
+                  return Response.json(report);
+                };""".formatted(script), urlPattern);
+    }
+
     void awaitHeld() throws Exception {
         Await.until(() -> run("return held.length > 0"), Boolean.TRUE::equals);
     }

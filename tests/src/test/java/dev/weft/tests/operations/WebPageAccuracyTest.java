@@ -15,13 +15,11 @@ import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
 import tools.jackson.databind.JsonNode;
 
 /** What an operator reads on the console's page is true, and different things look different. */
-@Tag("long")
 class WebPageAccuracyTest {
     private static final Path APP = TestApps.of(WebPageAccuracyTest.class);
     private static final String LONG_KEY = "eu-west/warehouse-rotterdam/dock-";
@@ -82,6 +80,11 @@ class WebPageAccuracyTest {
             }
             queue("north", 8);
             queue("NORTH", 1);
+            queue("rush", 120);
+            queue("two\nlines", 5);
+            Weft.get(Bin.class, "unseen").put("a\u202Eb\u200Bc\u00A0d e");
+            Weft.start(LONG_KEY + LONG_KEY + "east", Weft.get(Dock.class, "A1")::stay);
+            Weft.start(LONG_KEY + LONG_KEY + "west", Weft.get(Dock.class, "A2")::stay);
             Weft.start("passer", () -> Weft.get(Dock.class, "first").passOnTo(Weft.get(Dock.class, "second")));
             Thread.currentThread().join();
         }
@@ -98,8 +101,8 @@ class WebPageAccuracyTest {
         cluster = TestCluster.start("WebPageAccuracyTest", ClusterSpec.of(1, List.of(APP)));
         web = Web.startWith(cluster, APP);
         cluster.run(Harbour.class);
-        Await.until(() -> web.get("v1/threads?state=blocked").field("matching"), "9"::equals);
-        Await.until(() -> web.get("v1/locks").json().path("locks").size(), held -> held == 6);
+        Await.until(() -> web.get("v1/threads?state=blocked").field("matching"), "134"::equals);
+        Await.until(() -> web.get("v1/locks").json().path("locks").size(), held -> held == 10);
     }
 
     @Test
@@ -126,10 +129,89 @@ class WebPageAccuracyTest {
                 .toList();
         assertThat(queue).hasSize(8);
         signIn(web);
-        page.awaitText("threads", "passer");
         page.run("arguments[0].click()", page.button("locks", "+5"));
-        Await.until(() -> page.text("threads"), shown -> !shown.contains("passer"));
+        page.awaitText("matching", "8 of 8");
         assertThat(page.rows("threads")).as("the listed queue").isEqualTo(queue);
+    }
+
+    @Test
+    void aLongQueueIsInItsOrderToTheEnd() throws Exception {
+        List<String> queue = web.get("v1/locks?object=rush&named=200")
+                .json()
+                .at("/locks/0/queue")
+                .valueStream()
+                .map(JsonNode::asString)
+                .toList();
+        assertThat(queue).hasSize(120);
+        signIn(web);
+        // Threads that queue within a millisecond have waited alike. Here all have, and the youngest is listed first.
+        page.alter("^v1/threads\\?", "report.threads.reverse().forEach(thread => thread.stateMillis = 1)");
+        page.run("arguments[0].click()", page.button("locks", "+117"));
+        for (int shown : List.of(50, 100)) {
+            page.awaitText("matching", shown + " of 120");
+            page.run("arguments[0].click()", page.element("threads-more"));
+        }
+        page.awaitText("matching", "120 of 120");
+        assertThat(page.rows("threads")).isEqualTo(queue);
+    }
+
+    @Test
+    void theQueueOfAKeyWithALineBreakIsListedAndAReloadKeepsItAndTheOpenThread() throws Exception {
+        signIn(web);
+        page.awaitText("locks", "Dock[two\\u000alines]");
+        page.run("arguments[0].click()", page.button("locks", "+2"));
+        page.awaitText("matching", "5 of 5");
+        List<String> queue = page.rows("threads");
+        page.run("arguments[0].click()", page.button("threads", queue.getLast()));
+        page.awaitText("path", "held by");
+
+        page.browser().navigate().refresh();
+        page.awaitText("path", "held by");
+        assertThat(page.text("title")).contains(queue.getLast());
+        Await.until(() -> page.rows("threads"), queue::equals);
+        assertThat(page.element("search").getDomProperty("value")).endsWith("lines]");
+    }
+
+    @Test
+    void whatCannotBeSeenInAStateIsEscaped() throws Exception {
+        assertThat(look(web, Bin.class, "unseen"))
+                .containsExactly("unseen {\"value\":\"a\\u202eb\\u200bc\\u00a0d e\"}");
+    }
+
+    @Test
+    void longNamesThatDifferAtTheEndLookDifferent() throws Exception {
+        signIn(web);
+        page.type("search", LONG_KEY + LONG_KEY);
+        page.awaitText("matching", "2 of 2");
+        assertThat(
+                        page.run(
+                                "return [...document.querySelectorAll('#threads td')].some(cell => cell.scrollWidth > cell.clientWidth)"))
+                .as("whether a cell is cut off")
+                .isEqualTo(false);
+    }
+
+    @Test
+    void classesOfOneNameAreShownWithTheirPackages() throws Exception {
+        signIn(web);
+        page.alter("^v1/locks", "['eu', 'us'].forEach((home, i) => report.locks[i].object = home + '.Account[A1]')");
+        page.type("object", "dock");
+        page.awaitText("locks", "Account[A1]");
+        assertThat(page.rows("locks"))
+                .startsWith("eu.Account[A1]", "us.Account[A1]")
+                .anyMatch(row -> row.startsWith("WebPage"));
+    }
+
+    @Test
+    void noLossIsAdvisedUntilAFailoverWouldHaveEnded() throws Exception {
+        signIn(web);
+        page.alter(
+                "^v1/overview",
+                "report.whyNotReady = ['unserved', 'shards wait for the copies on m, or accept-data-loss']");
+        page.run("""
+                new MutationObserver(() => window.firstBanner ??= arguments[0].textContent.match(/Not ready.*/)?.[0])
+                  .observe(arguments[0], {childList: true, subtree: true, characterData: true})""", page.element("trouble"));
+        page.awaitText("trouble", "accept-data-loss");
+        assertThat((String) page.run("return firstBanner")).doesNotContain("accept-data-loss");
     }
 
     @Test
@@ -146,6 +228,7 @@ class WebPageAccuracyTest {
     void aCallOnOneNodeIsShownOnlyUnderItsCallee() throws Exception {
         signIn(web);
         String id = web.get("v1/threads?name=passer").json().at("/threads/0/id").asString();
+        page.type("search", "passer");
         page.run("arguments[0].click()", page.button("threads", id));
         assertThat(page.awaitText("path", "Dock[second]"))
                 .as("the thread's path")

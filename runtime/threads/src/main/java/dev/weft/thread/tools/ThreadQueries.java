@@ -241,7 +241,7 @@ public final class ThreadQueries {
             }
         };
         Consumer<Ranked> report = ranked -> {
-            LockState lock = lockState(ranked.resident());
+            LockState lock = lockState(ranked.resident(), query.named());
             if (lock.holder() != null || lock.queued() + lock.waiting() > 0) {
                 answer.add(lock);
             }
@@ -249,11 +249,11 @@ public final class ThreadQueries {
         segments.scan(visit, () -> new SlicedScan<>(loop, report, answer::end).run(best.items()));
     }
 
-    private static LockState lockState(ResidentObject resident) {
+    private static LockState lockState(ResidentObject resident, int named) {
         ThreadSegment holder = holderOrMaker(resident);
         List<ThreadSegment> queue = Stream.concat(
-                        resident.queued(LockState.NAMED).stream(), resident.entrants().bodyWaiters().stream())
-                .limit(LockState.NAMED)
+                        resident.queued(named).stream(), resident.entrants().bodyWaiters().stream())
+                .limit(named)
                 .toList();
         return new LockState(
                 resident.ref.toString(),
@@ -264,7 +264,7 @@ public final class ThreadQueries {
                 queue.isEmpty() ? 0 : awaitedMillis(queue.getFirst()),
                 ids(queue),
                 resident.waiterCount(),
-                ids(resident.waiters(LockState.NAMED)));
+                ids(resident.waiters(named)));
     }
 
     /** The object whose monitor or body the segment waits for. */

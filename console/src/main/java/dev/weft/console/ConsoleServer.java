@@ -184,7 +184,7 @@ public final class ConsoleServer implements AutoCloseable {
         router.route("GET", "/metrics/cluster", _ -> Prometheus.scrape(surveyor, false));
         router.route("GET", "/v1/overview", _ -> Response.json(Overview.of(surveyor.begin(), troubles())));
         router.route("GET", "/v1/deadlocks", _ -> Response.json(Deadlocks.of(surveyor.begin())));
-        router.route("GET", "/v1/locks", this::locks, "object", "limit");
+        router.route("GET", "/v1/locks", this::locks, "object", "limit", "named");
         router.route("GET", "/v1/slow", this::slow, "by", "minutes", "limit");
         router.route(
                 "GET", "/v1/threads", this::threads, "name", "minAgeSeconds", "state", "object", "search", "limit");

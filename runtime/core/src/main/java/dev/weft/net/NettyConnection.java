@@ -218,15 +218,18 @@ final class NettyConnection implements Network.Connection, TcpSocket.Listener, B
             broke(Network.MISMATCH + "the other end does not speak TLS with this cluster's certificate ("
                     + cause.getClass().getSimpleName() + "); check the address and the cluster's folder");
         } else {
-            broke(cause == null ? "closed by the other end" : inWords(cause));
+            broke(inWords(cause));
         }
     }
 
-    /** Operators read the reason, in the tools and on the page. */
-    static String inWords(Throwable cause) {
+    /** Operators read the reason, so it names no class and no system call. */
+    static String inWords(@Nullable Exception cause) {
+        if (cause == null) {
+            return "closed by the other end";
+        }
         return "the connection failed: "
-                + Objects.requireNonNullElse(
-                        cause.getMessage(), cause.getClass().getSimpleName());
+                + Objects.requireNonNullElse(cause.getMessage(), "no reason is known")
+                        .replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "");
     }
 
     private void reached() {

@@ -15,11 +15,13 @@ import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
 import tools.jackson.databind.JsonNode;
 
 /** What an operator reads on the console's page is true, and different things look different. */
+@Tag("long")
 class WebPageAccuracyTest {
     private static final Path APP = TestApps.of(WebPageAccuracyTest.class);
     private static final String LONG_KEY = "eu-west/warehouse-rotterdam/dock-";

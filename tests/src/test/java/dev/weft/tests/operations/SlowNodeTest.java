@@ -37,8 +37,8 @@ class SlowNodeTest {
     static class Tally {
         private long count;
 
-        synchronized void add() {
-            count++;
+        synchronized long add() {
+            return ++count;
         }
     }
 

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class LagGaugeTest {
-    private final Process process = new Process();
+    private final FakeLoop process = new FakeLoop();
     private final LagGauge gauge = new LagGauge(process, () -> 0);
     private Lag lag = Lag.NONE;
 
@@ -30,7 +30,7 @@ class LagGaugeTest {
     }
 
     /** Its time goes by a millisecond at a time. */
-    private static final class Process implements Loop {
+    private static final class FakeLoop implements Loop {
         private record Alarm(long at, Runnable task) {}
 
         final List<Alarm> alarms = new ArrayList<>();

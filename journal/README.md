@@ -67,6 +67,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Upgrades and new keys with no stop](levels.md)
 - [Cancels and deadlines](cancels.md)
 - [Scans, and calls that store nothing](scans.md)
+- [Feeds of changes](feed.md)
 
 ## The cluster
 

@@ -79,6 +79,18 @@ public final class Weft {
                 .scan(type, Objects.requireNonNull(filter, "filter"), Objects.requireNonNull(view, "view"));
     }
 
+    /**
+     * A feed of what the view makes of each object of exactly this class: of its saved state, and again after each change. It may skip states, but
+     * never an object's last. The view runs on the nodes, as a {@linkplain #scan scan's} does. No writer waits for a reader.
+     *
+     * @param cursor null to begin with every object, or the {@link Feed#cursor} of any feed of this class to go on from there
+     * @throws RefusedError if the cursor is malformed, or another class's or cluster's. So does a poll if it is too old
+     */
+    public static <T, R extends @Nullable Object> Feed<R> changes(
+            Class<T> type, Function<? super T, R> view, @Nullable String cursor) {
+        return Backends.current().changes(type, Objects.requireNonNull(view, "view"), cursor);
+    }
+
     /** Starts a new logical thread in this process. Under overload it waits. */
     public static <V> LogicalThread<V> start(Callable<V> task) {
         return Backends.current().start(null, task);

@@ -1,6 +1,7 @@
 package dev.weft.spi;
 
 import dev.weft.Action;
+import dev.weft.Feed;
 import dev.weft.LogicalThread;
 import dev.weft.Timers;
 import java.time.Duration;
@@ -26,6 +27,9 @@ public interface Backend {
 
     <T, R extends @Nullable Object> Stream<R> scan(
             Class<T> type, Predicate<? super T> filter, Function<? super T, R> view);
+
+    <T, R extends @Nullable Object> Feed<R> changes(
+            Class<T> type, Function<? super T, R> view, @Nullable String cursor);
 
     <V> LogicalThread<V> start(@Nullable String name, Callable<V> task);
 

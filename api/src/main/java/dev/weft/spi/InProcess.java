@@ -2,6 +2,7 @@ package dev.weft.spi;
 
 import dev.weft.Action;
 import dev.weft.Atomic;
+import dev.weft.Feed;
 import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
 import dev.weft.TestSession;
@@ -287,6 +288,14 @@ final class InProcess implements Backend, TestSession {
                 .map(type::cast)
                 .filter(filter)
                 .map(view);
+    }
+
+    @Override
+    public <T, R extends @Nullable Object> Feed<R> changes(
+            Class<T> type, Function<? super T, R> view, @Nullable String cursor) {
+        throw new RefusedError(
+                "Weft.changes follows saved states, and nothing is saved without Weft's agent. Start this JVM"
+                        + " with -javaagent:PATH/weft-agent.jar, or run the program on a cluster.");
     }
 
     @Override

@@ -101,6 +101,7 @@ public final class ConsoleServer implements AutoCloseable {
         routeCalls(router);
         routeInspection(router);
         new ObjectPages(client).route(router);
+        new ChangePages(client).route(router);
         try {
             server = new HttpListener(address, tls, HttpLimits.USUAL, router);
         } catch (IOException e) {

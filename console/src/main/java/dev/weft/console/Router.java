@@ -101,6 +101,7 @@ final class Router implements HttpListener.Service {
                                     + " dispatcher.token")
                     .with("WWW-Authenticate", "Bearer");
         }
+        List<String> allowed = new ArrayList<>();
         for (Route route : guarded) {
             Matcher match = route.path.matcher(path);
             if (match.matches()) {
@@ -109,8 +110,8 @@ final class Router implements HttpListener.Service {
                             403, "the dispatchers' token only starts, follows and cancels calls; send http.token");
                 }
                 if (!route.method.equals(method)) {
-                    return Response.error(405, "this path takes " + route.method)
-                            .with("Allow", route.method);
+                    allowed.add(route.method);
+                    continue;
                 }
                 return route.handler.handle(new Request(
                         head.headers(),
@@ -119,6 +120,10 @@ final class Router implements HttpListener.Service {
                         match.groupCount() == 0 ? "" : decode(match.group(1)),
                         route.parameters));
             }
+        }
+        if (!allowed.isEmpty()) {
+            return Response.error(405, "this path takes " + String.join(" or ", allowed))
+                    .with("Allow", String.join(", ", allowed));
         }
         throw new HttpError(404, "there is no such path; docs/http-api.md lists them");
     }

@@ -34,7 +34,7 @@ class ArchitectureTest {
     /** The same for the packages in {@code thread}. That package itself wires them together, and comes last. */
     private static final List<String> THREAD_LAYERS = words("""
             message base records jvm head change state api causality resident metrics save monitor lifecycle migration deadline
-            interrupt transaction fencing submission call edit move tools
+            interrupt transaction fencing submission call feed edit move tools
             """);
 
     private static final JavaClasses RUNTIME = new ClassFileImporter()

@@ -18,8 +18,8 @@ final class UnderLoad {
     private static final String LIGHT = "--nodes 4 --clients 2 --rate 150 --live 100 --seconds 0";
 
     /** Any run tries these. */
-    private static final List<String> ALWAYS =
-            List.of("P1", "P2", "P3", "P4", "P5", "P8", "TOLD", "CAUSE", "WITHIN", "FORK", "TRYLOCK", "PROGRESS");
+    private static final List<String> ALWAYS = List.of(
+            "P1", "P2", "P3", "P4", "P5", "P8", "TOLD", "CAUSE", "WITHIN", "FORK", "TRYLOCK", "FEED", "PROGRESS");
 
     /** The open bug {@code late-interrupts} can break these, on a node that is cold or has just lost a peer. */
     private static final List<String> LATE_INTERRUPTS = List.of("RESUMED", "LIMITS");

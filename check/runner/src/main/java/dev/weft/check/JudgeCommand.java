@@ -3,6 +3,7 @@ package dev.weft.check;
 import dev.weft.check.judge.Judge;
 import dev.weft.check.judge.Verdict;
 import dev.weft.check.record.Clock;
+import dev.weft.check.record.Load;
 import dev.weft.check.run.Clients;
 import dev.weft.check.run.Workload;
 import dev.weft.config.ClusterConfig;
@@ -11,6 +12,7 @@ import dev.weft.membership.client.Admin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -83,7 +85,14 @@ final class JudgeCommand implements Callable<Integer> {
         if (Files.exists(own)) {
             throw new UserError(folder + " has been swept already; leave out --dir, or delete " + own);
         }
+        List<Path> replicas;
+        try (Stream<Path> files = Files.walk(folder)) {
+            replicas = files.filter(Load::isReplica).toList();
+        }
         Workload workload = new Workload(Files.createDirectory(own), Clock.fromWallClock(), seed, 0, 1, 0, 0, 0);
+        for (Path replica : replicas) {
+            Files.copy(replica, own.resolve(replica.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+        }
         try (Clients clients = new Clients(cluster, workload, (_, _) -> {})) {
             clients.sweep();
         }

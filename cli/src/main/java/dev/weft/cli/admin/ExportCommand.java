@@ -12,8 +12,10 @@ import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,16 +36,34 @@ public final class ExportCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Changes nothing: the output is always JSON.")
     boolean json;
 
+    @Option(names = "--follow", description = "Goes on with each change and deletion, until it is stopped.")
+    boolean follow;
+
+    @Option(
+            names = "--cursor",
+            paramLabel = "FILE",
+            description = "With --follow: goes on from the cursor in this file, if it exists, and keeps it up to date.")
+    @Nullable
+    Path cursorFile;
+
     private long objects;
     private long errors;
 
     @Override
     public Integer call() throws InterruptedException {
+        if (cursorFile != null && !follow) {
+            throw new UserError("--cursor needs --follow");
+        }
+        Following following = follow ? new Following(cursorFile) : null;
         // System.out would hide that the disk is full, or that the reader has gone.
         try (Tool tool = Tool.join(dir.config(), "export");
                 Writer out = new BufferedWriter(
                         new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), StandardCharsets.UTF_8),
                         1 << 16)) {
+            if (following != null) {
+                following.print(tool, type, out);
+                return 0;
+            }
             print(tool.viewing(views -> views.all(type)), out);
         } catch (IOException e) {
             throw new UserError("the export is not complete, since its output cannot be written: " + e.getMessage(), e);

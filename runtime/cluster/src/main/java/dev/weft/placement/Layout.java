@@ -133,6 +133,11 @@ public final class Layout implements ShardMap {
     }
 
     @Override
+    public int salvagedBefore(int shard) {
+        return entries[shard].salvagedBefore();
+    }
+
+    @Override
     public boolean wasSalvaged(int shard) {
         return entries[shard].salvagedBefore() > 0;
     }

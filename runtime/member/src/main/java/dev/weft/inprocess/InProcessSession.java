@@ -8,6 +8,7 @@ import dev.weft.thread.Closing;
 import dev.weft.warmup.MemoryCluster;
 import dev.weft.weave.AppCode;
 import java.time.Duration;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** What {@link dev.weft.Weft#runInProcess} gives in a JVM whose classes are woven. */
@@ -21,6 +22,7 @@ public final class InProcessSession implements TestSession {
         ContextCarrier carrier = Contexts.findCarrier(code.loader());
         loop = CarrierLoop.start(_ -> {}); // it has logged the bug, and a test's JVM is not Weft's to end
         cluster = new MemoryCluster(loop, code, failures::inject, carrier);
+        cluster.node().belongTo(UUID.randomUUID());
         cluster.space().install();
     }
 

@@ -1,6 +1,7 @@
 package dev.weft.objects;
 
 import dev.weft.Action;
+import dev.weft.Feed;
 import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
 import dev.weft.Timers;
@@ -85,6 +86,16 @@ final class ClusterBackend implements Backend {
             Class<T> type, Predicate<? super T> filter, Function<? super T, R> view) {
         return space.scans.scan(type, filter, view, () -> {
             refuseInTransaction("Weft.scan", "no monitor keeps its answer true. Scan before it");
+            Standing.refuseOutsideOwnTransaction();
+            requireFreeToAct();
+        });
+    }
+
+    @Override
+    public <T, R extends @Nullable Object> Feed<R> changes(
+            Class<T> type, Function<? super T, R> view, @Nullable String cursor) {
+        return space.scans.changes(type, view, cursor, () -> {
+            refuseInTransaction("A feed of changes", "no monitor keeps its answer true. Poll it before or afterwards");
             Standing.refuseOutsideOwnTransaction();
             requireFreeToAct();
         });

@@ -6,6 +6,7 @@ import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.objects.shared.ScratchCopy;
 import dev.weft.spi.Signals;
+import dev.weft.thread.api.ChangeStream;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Outcome;
@@ -139,6 +140,11 @@ public final class NoCluster implements Threads {
 
     @Override
     public Iterator<byte[]> scan(String type, byte[] request) {
+        throw refusal();
+    }
+
+    @Override
+    public ChangeStream changes(String type, byte[] request, @Nullable String cursor) {
         throw refusal();
     }
 

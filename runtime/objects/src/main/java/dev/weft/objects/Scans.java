@@ -1,5 +1,6 @@
 package dev.weft.objects;
 
+import dev.weft.Feed;
 import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.model.Ref;
@@ -8,6 +9,8 @@ import dev.weft.objects.shared.ScratchCopy.Purpose;
 import dev.weft.objects.shared.SharedType;
 import dev.weft.spi.SharedClasses;
 import dev.weft.thread.ObjectViews;
+import dev.weft.thread.api.ChangeStream;
+import dev.weft.thread.api.RefusedCursorException;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.api.Viewer;
 import dev.weft.thread.jvm.OutOfMemory;
@@ -29,7 +32,7 @@ import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Both ends of {@code Weft.scan}, and the nodes' end of the tools' views. Each object is read into a {@link ScratchCopy}.
+ * Both ends of {@code Weft.scan} and {@code Weft.changes}, and the nodes' end of the tools' views. Each object is read into a {@link ScratchCopy}.
  */
 final class Scans {
     private final Threads threads;
@@ -70,6 +73,20 @@ final class Scans {
                 false);
     }
 
+    /** A feed's request is a scan's with no filter. */
+    <T, R extends @Nullable Object> Feed<R> changes(
+            Class<T> type, Function<? super T, R> view, @Nullable String cursor, Runnable requireAllowed) {
+        requireAllowed.run();
+        Out request = new Out();
+        values.write(request, new @Nullable Object[] {null, view}, "the view of a feed");
+        try {
+            ChangeStream changes = threads.changes(SharedType.of(type).storedName, request.toBytes(), cursor);
+            return new ViewedFeed<>(threads, changes, this::decode, requireAllowed);
+        } catch (RefusedCursorException e) {
+            throw new RefusedError("" + e.getMessage());
+        }
+    }
+
     @SuppressWarnings({"unchecked", "NullAway", "TypeParameterUnusedInFormals"
     }) // it is what the view has returned, which may be null
     private <R extends @Nullable Object> R decode(byte[] result) {
@@ -87,13 +104,14 @@ final class Scans {
         SharedType type = catalog.typeOf(Ref.of(storedName, ""));
         long mostChars = ObjectViews.mostCharsOf(request);
         if (mostChars > 0) {
-            return (ref, state) -> describe(type, ref, state, mostChars);
+            return new Describer(type, mostChars);
         }
         @Nullable Object[] code = values.read(new In(request));
-        Predicate<Object> filter = (Predicate<Object>) Objects.requireNonNull(code[0]);
+        Predicate<Object> filter = (Predicate<Object>) code[0];
         Function<Object, ?> view = (Function<Object, ?>) Objects.requireNonNull(code[1]);
-        Function<Object, byte @Nullable []> look =
-                copy -> filter.test(copy) ? messages.returned(view.apply(copy), "the result of a scan's view") : null;
+        Function<Object, byte @Nullable []> look = copy -> filter == null || filter.test(copy)
+                ? messages.returned(view.apply(copy), "the result of a scan's view")
+                : null;
         return (ref, state) -> {
             threads.poll();
             try (ScratchCopy scratch = ScratchCopy.blank(type, ref, Purpose.SCAN)) {
@@ -104,7 +122,7 @@ final class Scans {
                         && !givesTheSameWithoutThem(type, ref, state, look, result)
                         && (type.callbacks.hasOnLoad()
                                 || type.hasTransients()
-                                || !drawn.areUnreadBy(filter, scratch.body())
+                                || (filter != null && !drawn.areUnreadBy(filter, scratch.body()))
                                 || !drawn.areUnreadBy(view, scratch.body()))) {
                     UnmadeFields.requireAllSet(scratch.body());
                     throw new RefusedError(
@@ -156,6 +174,27 @@ final class Scans {
                 }
             }
         });
+    }
+
+    /** Gives the tools' lines. */
+    private final class Describer implements Viewer {
+        private final SharedType type;
+        private final long mostChars;
+
+        Describer(SharedType type, long mostChars) {
+            this.type = type;
+            this.mostChars = mostChars;
+        }
+
+        @Override
+        public byte[] view(Ref ref, byte[] state) {
+            return describe(type, ref, state, mostChars);
+        }
+
+        @Override
+        public byte[] viewOfDeletion(Ref ref) {
+            return ("+" + StateJson.ofDeletion(type.type, ref.key())).getBytes(StandardCharsets.UTF_8);
+        }
     }
 
     /** One object that cannot be shown must not keep the others from an export. */

@@ -130,6 +130,13 @@ final class StateJson {
         return json.text.append('}').toString();
     }
 
+    static String ofDeletion(Class<?> type, String key) {
+        return new StateJson(type, key, new DrawnFields(), 0)
+                .text
+                .append(",\"deleted\":true}")
+                .toString();
+    }
+
     private static boolean isJdks(Class<?> type) {
         ClassLoader loader = type.getClassLoader();
         return loader == null || loader.equals(ClassLoader.getPlatformClassLoader());

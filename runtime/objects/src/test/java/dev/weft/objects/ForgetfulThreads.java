@@ -11,6 +11,7 @@ import dev.weft.objects.shared.Identity;
 import dev.weft.spi.SharedClasses;
 import dev.weft.spi.Signals;
 import dev.weft.thread.api.Application;
+import dev.weft.thread.api.ChangeStream;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.base.Retention;
 import dev.weft.thread.state.Frame;
@@ -280,6 +281,11 @@ public final class ForgetfulThreads implements Threads {
 
     @Override
     public boolean delete(Ref ref) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public ChangeStream changes(String type, byte[] request, String cursor) {
         throw new UnsupportedOperationException();
     }
 

@@ -26,7 +26,7 @@ final class DeletionLog {
     /** About so many keys are gone through in one hold of the loop lock. */
     private static final int KEYS_OF_A_PART = 2_048;
 
-    private record OpenBlock(Ref key, long hour, int length) {}
+    private record OpenBlock(Ref key, long hour, int length, long lastStamp) {}
 
     private final Site site;
     private final Replica replica;
@@ -59,6 +59,12 @@ final class DeletionLog {
             storeFollowed();
         }
         return known.keptAfter();
+    }
+
+    /** See {@link Shards#lastDeletion}. */
+    long lastNote(String type) {
+        OpenBlock block = open.get(type);
+        return block == null ? Stamp.of(leader.term, 0) : block.lastStamp;
     }
 
     /** The key is about to be deleted. */
@@ -95,12 +101,12 @@ final class DeletionLog {
         if (block == null || block.hour != hour || block.length >= BLOCK_BYTES) {
             Ref key = DeletedKeys.blockKey(type, hour, stamp);
             byte[] first = DeletedKeys.block(stamp, ref);
-            open.put(type, new OpenBlock(key, hour, first.length));
+            open.put(type, new OpenBlock(key, hour, first.length, stamp));
             var _ = leader.wrote(copy.put(key, first, 0, 0));
         } else {
             byte[] end = DeletedKeys.nextNote(stamp, ref);
             int kept = block.length - Integer.BYTES;
-            open.put(type, new OpenBlock(block.key, hour, kept + end.length));
+            open.put(type, new OpenBlock(block.key, hour, kept + end.length, stamp));
             var _ = leader.wrote(copy.patch(block.key, Patch.ofEnds(DeletedKeys.VERSION, kept, end), 0));
         }
     }

@@ -214,6 +214,11 @@ public final class Replicator implements Shards {
     }
 
     @Override
+    public long lastDeletion(int shard, String type) {
+        return serving(shard).service.deletions.lastNote(type);
+    }
+
+    @Override
     public long size(int shard) {
         return serving(shard).replica.copy().size();
     }

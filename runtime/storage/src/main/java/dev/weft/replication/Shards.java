@@ -121,6 +121,11 @@ public interface Shards {
      */
     long follow(int shard, String type);
 
+    /** No note of a deletion of that class has a higher stamp. */
+    default long lastDeletion(int shard, String type) {
+        return written(shard);
+    }
+
     /** The number of its keys. */
     long size(int shard);
 

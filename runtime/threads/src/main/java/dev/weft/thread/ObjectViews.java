@@ -1,6 +1,7 @@
 package dev.weft.thread;
 
 import dev.weft.model.Ref;
+import dev.weft.placement.ShardMap;
 import dev.weft.thread.call.ScanCursor;
 import dev.weft.thread.call.ScanOps;
 import dev.weft.thread.message.Reply;
@@ -11,6 +12,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Objects' saved states as JSON, for a tool that is a member. The nodes write it, so the tool needs no application class. An
@@ -33,16 +36,29 @@ public final class ObjectViews {
     /** A request begins with this if it has a limit. A scan's begins with the version of the value format. */
     private static final int LIMITED = 0;
 
+    private final ThreadRuntime runtime;
     private final ProcessParts process;
     private final SortedMap<String, String> storedNames = new TreeMap<>();
 
     /** Asks one node for its classes. */
     public ObjectViews(ThreadRuntime runtime) {
+        this.runtime = runtime;
         process = runtime.process();
-        In in = new In(
-                process.perform(ScanOps.CLASSES, Ref.of("", "0"), Reply.EMPTY).payload());
+        In in = new In(process.perform(ScanOps.CLASSES, Ref.of("", "" + servedShard()), Reply.EMPTY)
+                .payload());
         while (in.remaining() > 0) {
             storedNames.put(in.string(), in.string());
+        }
+    }
+
+    /** The first that seems to be served, or else the first. */
+    private int servedShard() {
+        try (var _ = process.loop().lock()) {
+            ShardMap map = process.membership().view().shards();
+            return IntStream.range(0, map.count())
+                    .filter(shard -> map.primary(shard) != 0 && !map.isRecovering(shard))
+                    .findFirst()
+                    .orElse(0);
         }
     }
 
@@ -68,6 +84,11 @@ public final class ObjectViews {
     /** The same, with an error for each object whose text would be longer. */
     public Scan all(String className, long mostChars) {
         return new Scan(process, storedName(className), request(mostChars));
+    }
+
+    /** A feed of the class's lines, from that cursor or from the beginning. It has an error for each object whose text would be longer. */
+    public LineFeed changes(String className, @Nullable String cursor, long mostChars) {
+        return new LineFeed(runtime.changes(storedName(className), request(mostChars), cursor));
     }
 
     /** This process holds a line several times over, so none may take more than a share of its heap. */

@@ -9,14 +9,17 @@ import dev.weft.membership.View;
 import dev.weft.replication.Shards;
 import dev.weft.spi.TimerClock;
 import dev.weft.thread.api.Application;
+import dev.weft.thread.api.ChangeStream;
 import dev.weft.thread.api.StateUpgrader;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.base.MonitorNames;
+import dev.weft.thread.feed.ChangeFeed;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.wire.In;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +44,7 @@ public final class ThreadRuntime
     private final CurrentIncarnation current;
     private final OtherThreads others;
     private final TimerClock timerClock = new TimerClock();
+    private volatile long clusterId;
     private StateUpgrader upgrader = StateUpgrader.NONE;
     private LongSupplier transactionClock = timerClock::nowMillis;
 
@@ -113,6 +117,16 @@ public final class ThreadRuntime
     @Override
     public ProcessParts process() {
         return process;
+    }
+
+    @Override
+    public ChangeStream changes(String type, byte[] request, @Nullable String cursor) {
+        return new ChangeFeed(new FeedCalls(process, clusterId), type, request, cursor);
+    }
+
+    /** Tells this cluster's cursors from those of others. Call it before any thread starts. */
+    public void belongTo(UUID cluster) {
+        clusterId = cluster.getMostSignificantBits() ^ cluster.getLeastSignificantBits();
     }
 
     /** Has this node migrate the states of earlier releases. Call under the loop lock, before it joins. */

@@ -74,6 +74,25 @@ class FixturesTest {
         }
     }
 
+    /** All of an earlier release's entries have one version, which is below that of any write since. */
+    @Test
+    void aFeedGivesTheObjectsOfTheLastRelease() throws Exception {
+        unpack("cluster-0.6.0");
+        try (LocalCluster _ = up(3);
+                Command follower = Command.weft("export", "Heirloom", "--follow", "--dir", dir)) {
+            List<String> keys = Command.weft("export", "Heirloom", "--dir", dir)
+                    .awaitSuccess()
+                    .lines()
+                    .filter(line -> line.contains(",\"state\":"))
+                    .map(line -> line.substring(0, line.indexOf(",\"state\":") + 1))
+                    .toList();
+            assertThat(keys).isNotEmpty();
+            for (String key : keys) {
+                assertThat(follower.awaitLine(key)).endsWith(",\"version\":1}");
+            }
+        }
+    }
+
     /** The expected laps are those that 0.4.0 itself reads from the folder. */
     @Test
     void undoesExactlyTheWritesThatAPowerCutMadeVoid() throws Exception {

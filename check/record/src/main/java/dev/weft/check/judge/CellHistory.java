@@ -3,8 +3,11 @@ package dev.weft.check.judge;
 import dev.weft.check.record.Event;
 import dev.weft.check.record.Ids;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,11 @@ final class CellHistory {
     private final LongArrayList writes = new LongArrayList();
     /** By version, when a client first learned of it. */
     private final LongArrayList toldAt = new LongArrayList();
+
+    private final List<Shown> shown = new ArrayList<>();
+
+    /** A feed gave the cell with that version of its own, as it was after so many writes. */
+    private record Shown(long feedsVersion, long count, long write) {}
 
     private Event.@Nullable Swept swept;
     private boolean lostAny;
@@ -44,6 +52,10 @@ final class CellHistory {
         }
     }
 
+    void add(Event.Fed fed) {
+        shown.add(new Shown(fed.version(), fed.count(), fed.mark()));
+    }
+
     void add(Event.Swept end) {
         swept = end;
     }
@@ -55,6 +67,7 @@ final class CellHistory {
             verdict.violated(Rule.RECORD, () -> "cell " + cell + " was not read at the end");
             return false;
         }
+        judgeFeeds(swept);
         long digest = 0;
         boolean complete = swept.version() < Math.max(1, writes.size());
         for (int version = 1; version < writes.size(); version++) {
@@ -84,6 +97,23 @@ final class CellHistory {
             }
         }
         return complete;
+    }
+
+    /** Each state that any reader was given must be one that survived, and a higher version is never an earlier state. */
+    private void judgeFeeds(Event.Swept end) {
+        shown.sort(Comparator.comparingLong(Shown::feedsVersion));
+        for (int i = 0; i < shown.size(); i++) {
+            Shown state = shown.get(i);
+            long write = state.count < writes.size() ? writes.getLong((int) state.count) : 0;
+            if (state.count > end.version() || (write != 0 && write != state.write)) {
+                verdict.violated(
+                        Rule.FEED, () -> "a feed gave a state of cell " + cell + " that did not survive: " + state);
+            }
+            Shown before = shown.get(Math.max(0, i - 1));
+            if (before.feedsVersion == state.feedsVersion ? before.count != state.count : before.count > state.count) {
+                verdict.violated(Rule.FEED, () -> "feeds gave both " + before + " and " + state + " of cell " + cell);
+            }
+        }
     }
 
     private void told(int version, long write, boolean own, long at) {

@@ -52,6 +52,15 @@ final class DataRules {
                     }
                 }
             });
+            RecordFile.read(file, event -> {
+                if (event instanceof Event.Fed fed
+                        && fed.type().equals("Cell")
+                        && Integer.parseInt(fed.key()) % slices == slice) {
+                    histories
+                            .computeIfAbsent(Integer.parseInt(fed.key()), create)
+                            .add(fed);
+                }
+            });
         }
         return histories.values();
     }

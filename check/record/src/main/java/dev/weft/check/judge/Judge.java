@@ -57,6 +57,9 @@ public final class Judge {
                 .formatted(faults.stream().map(Fault::start).distinct().count(), evictions.size()));
         judgeOperations(new Touches(timeline, locateObjects(watched, timeline), true));
         new DataRules(files, timeline, verdict).judge((int) (bytes / BYTES_PER_SLICE) + 1);
+        for (Path file : files) {
+            FeedRules.judge(file, verdict);
+        }
         for (Event.Evicted eviction : evictions) {
             verdict.check(
                     Rule.HEALTH,

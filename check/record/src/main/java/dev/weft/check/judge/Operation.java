@@ -99,7 +99,7 @@ record Operation(String client, Event.Began began, List<Event.OfOperation> event
                 case Event.OfOperation part ->
                     Objects.requireNonNull(open.get(part.op())).events.add(part);
                 case Event.Closed _ -> closed.set(true);
-                case Event.OfCluster _ -> {}
+                case Event.OfCluster _, Event.OfReader _ -> {}
             }
         });
         List<Operation> left = List.copyOf(open.keySet()).stream()

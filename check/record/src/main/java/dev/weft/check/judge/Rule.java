@@ -22,6 +22,7 @@ public enum Rule {
     TRYLOCK("tryLock runs its body once, or waits out its limit", ""),
     LIMITS("those three act within 200 ms of their time", "untouched one"),
     SUBMIT("no step runs twice, and no attempts overlap", ""),
+    FEED("a feed gives saved states in order, and the last", ""),
     ZONE("every object serves again within 5 s of a zone's loss", "outage"),
     PROGRESS("untouched threads finish, and every lock is freed", ""),
     HEALTH("no healthy node is evicted", ""),

@@ -22,6 +22,9 @@ public sealed interface Event {
     /** Something that the cluster's status showed. */
     sealed interface OfCluster extends Event {}
 
+    /** Something that the reader of a feed has learned. */
+    sealed interface OfReader extends Event {}
+
     enum Kind {
         /** A chain of calls through locked cells, perhaps with a callback. */
         PLAN,
@@ -159,6 +162,20 @@ public sealed interface Event {
     record Submitted(
             long op, int attempts, int mostAttempts, int overlaps, int reruns, int charges, long result, long expected)
             implements OfOperation {}
+
+    /**
+     * A feed gave this state. A deletion has only zeros after its version.
+     *
+     * @param count of a cell, how many writes it had taken
+     * @param mark of a cell, the last of them
+     * @param holder of a cell, the operation that was in the middle of a hold, which must be none
+     */
+    record Fed(String type, String key, long version, long count, long mark, long holder) implements OfReader {}
+
+    /** What a reader had of an object at the very end, and what a scan gave. */
+    record Compared(String object, String fed, String scanned) implements OfReader {}
+
+    record ReaderThrew(String error) implements OfReader {}
 
     /** A node lost its membership. */
     record Evicted(String node, long at, String reason) implements OfCluster {}

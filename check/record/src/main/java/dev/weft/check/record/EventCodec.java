@@ -36,7 +36,10 @@ final class EventCodec {
             Event.Counted.class,
             Event.Limited.class,
             Event.Tried.class,
-            Event.Submitted.class);
+            Event.Submitted.class,
+            Event.Fed.class,
+            Event.Compared.class,
+            Event.ReaderThrew.class);
     private static final List<RecordComponent[]> COMPONENTS =
             TYPES.stream().map(Class::getRecordComponents).toList();
     private static final List<Constructor<?>> CONSTRUCTORS = TYPES.stream()

@@ -14,6 +14,18 @@ import java.util.stream.Stream;
  * @param hot the share of visits that go to a few hot cells
  */
 public record Load(Path folder, Clock clock, long seed, int lane, int client, double rate, int waiters, double hot) {
+    /** Ends the name of a file in which the reader of a feed keeps its states and its cursor. */
+    public static final String REPLICA_SUFFIX = ".replica";
+
+    public static boolean isReplica(Path file) {
+        return file.toString().endsWith(REPLICA_SUFFIX);
+    }
+
+    /** The first client of each part reads the feeds. */
+    public boolean readsFeeds() {
+        return lane % 100 == 1;
+    }
+
     public static Load parse(String[] args) {
         return new Load(
                 Path.of(args[0]),

@@ -58,6 +58,10 @@ public final class Client {
         for (int i = 0; i < TELLERS; i++) {
             repeat(new Teller(session, i)::work);
         }
+        for (String followed : load.readsFeeds() ? Readers.CLASSES : List.<String>of()) {
+            SplittableRandom random = seeds.split();
+            session.spawn(() -> Readers.follow(session, random, followed));
+        }
         while (!Files.exists(load.stopFile())) {
             Thread.sleep(100);
         }

@@ -148,10 +148,18 @@ final class Session implements AutoCloseable {
                 .join();
     }
 
+    /** Lets no further operation begin, and waits once for those that run. Returns whether all have ended. */
+    boolean awaitOperations() {
+        if (!threads.isShutdown()) {
+            threads.shutdown();
+            pause(DRAIN.toMillis(), CompletableFuture.runAsync(threads::close, Thread::startVirtualThread));
+        }
+        return threads.isTerminated();
+    }
+
     @Override
     public void close() {
-        threads.shutdown();
-        pause(DRAIN.toMillis(), CompletableFuture.runAsync(threads::close, Thread::startVirtualThread));
+        var _ = awaitOperations();
         recorder.close();
     }
 }

@@ -6,7 +6,7 @@ import dev.weft.check.record.Load;
 import java.io.IOException;
 import java.util.function.LongConsumer;
 
-/** The last client of a check: takes every lock once, reads every cell, and joins the submissions of killed clients. Its arguments are a {@link Load}. */
+/** The last client of a check: takes every lock once, reads every cell, joins the submissions of killed clients, and lets the feeds catch up. Its arguments are a {@link Load}. */
 public final class Sweep {
     private Sweep() {}
 
@@ -36,6 +36,9 @@ public final class Sweep {
                             "booth " + key,
                             _ -> Weft.get(Booth.class, key).enterAndLeave());
                 }
+            }
+            if (session.awaitOperations()) {
+                Readers.sweep(session);
             }
         }
         System.exit(0);

@@ -3,6 +3,7 @@ package dev.weft.thread.api;
 import dev.weft.model.Ref;
 import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Finds, lists and deletes shared objects. A part of {@link Threads}. */
 public interface Directory {
@@ -14,4 +15,7 @@ public interface Directory {
 
     /** What the nodes' {@link Invoking#viewer} makes of each object that is stored under this class name. It fetches nothing until it is asked. */
     Iterator<byte[]> scan(String type, byte[] request);
+
+    /** The same for each change after the cursor, or with none for each object and then its changes. */
+    ChangeStream changes(String type, byte[] request, @Nullable String cursor);
 }

@@ -14,8 +14,12 @@ import org.jspecify.annotations.Nullable;
 /** Finds one application's classes by the names that graphs give them, and tells them from the JDK's and the runtime's. */
 public final class AppClasses {
     /** The API's classes that applications keep in their state. They are stored by these names, as are those inside them. */
-    private static final List<String> STORED_API =
-            List.of("dev.weft.Timers", "dev.weft.Retry", "dev.weft.spi.TimerTable", "dev.weft.spi.ExposedCall");
+    private static final List<String> STORED_API = List.of(
+            "dev.weft.Timers",
+            "dev.weft.Retry",
+            "dev.weft.Change",
+            "dev.weft.spi.TimerTable",
+            "dev.weft.spi.ExposedCall");
 
     private final ClassLoader loader;
 

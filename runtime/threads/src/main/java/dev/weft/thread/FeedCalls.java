@@ -1,0 +1,30 @@
+package dev.weft.thread;
+
+import dev.weft.ThreadFailedError;
+import dev.weft.membership.View;
+import dev.weft.model.Ref;
+import dev.weft.thread.feed.ChangeFeed;
+import dev.weft.thread.feed.FeedOps;
+import java.util.concurrent.CompletableFuture;
+
+/** A feed's way to the nodes. Each page is fetched by a thread of its own, whose failure does not touch the reader. */
+record FeedCalls(ProcessParts process, long id) implements ChangeFeed.Cluster {
+    @Override
+    public View view() {
+        if (process.others().isClosed()) {
+            process.segment().checkAlive(); // a thread that is given the error must be dead
+            throw new ThreadFailedError("this process has left the cluster");
+        }
+        try (var _ = process.loop().lock()) {
+            return process.membership().view();
+        }
+    }
+
+    @Override
+    public CompletableFuture<byte[]> ask(long node, byte[] request) {
+        return CompletableFuture.supplyAsync(
+                () -> process.perform(FeedOps.PAGE, Ref.of("", Long.toString(node)), request)
+                        .payload(),
+                Thread::startVirtualThread);
+    }
+}

@@ -1,0 +1,2 @@
+/** Feeds of changes. */
+package dev.weft.tests.feeds;

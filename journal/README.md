@@ -51,6 +51,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The node's log, format 4](log-format-4.md)
 - [The write path, replaced](write-path.md)
 - [Tables outside the heap](tables.md)
+- [States on disk](cold-states.md)
 - [Replication: the map names the voters, the copies settle the contents](replication.md)
 - [Taking the save off the lock's path](overlapped-saves.md)
 - [Flush when somebody waits, and to one backup](flushing.md)

@@ -39,6 +39,17 @@ It changes no stored format. [The feed's own file](feed.md) has the reasons.
 | a place in a pass | A cursor holds a key's hash in the table, which is the same in every copy |
 | deletions that are kept | They are ordinary entries of the class `deleted-keys`, each a block of up to 3.5 KB of keys (`DeletedKeys`). Blocks leave memory as any state does. The kind of entry that term 4 keeps for a deletion stays unused |
 
+## Cold states
+
+[Their own file](cold-states.md) has the reasons, and `docs/internals/storage.md` the bytes.
+
+| need | how |
+| --- | --- |
+| a value on disk | It is whole, in a file of its own kind, with its key, version and checksum |
+| knowing which are | Records of the kinds 14 and 15, in items that no other node sees, and entries of kind 2 in snapshots |
+| term 5, that a patch applies only in memory | It still does. But a write does not wait for that: the patch is kept beside the stub, also in a snapshot, until the value has been read |
+| the feed's order | A stub has its key and version, so `changed` reads no disk |
+
 ## Not chosen
 
 | option | why |

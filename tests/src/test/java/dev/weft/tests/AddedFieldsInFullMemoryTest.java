@@ -59,7 +59,8 @@ class AddedFieldsInFullMemoryTest {
 
     @Test
     void aLoadIsRefusedUntilThereIsRoom() throws Exception {
-        ClusterSpec spec = ClusterSpec.of(3, version("old", "")).withJvmOptions(List.of("-Xmx160m"));
+        ClusterSpec spec =
+                ClusterSpec.of(3, version("old", "")).withJvmOptions(List.of("-Xmx160m", "-Dweft.coldMegabytes=0"));
         try (TestCluster cluster = TestCluster.start("added-fields-in-full-memory", spec)) {
             Command.start(cluster.local().client("make", "Order", "make")).awaitSuccess();
             cluster.restart(version("new", "private byte[] seen = new byte[200_000];"));

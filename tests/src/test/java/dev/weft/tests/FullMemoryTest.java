@@ -29,7 +29,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** A cluster that is given more to store than its nodes can hold. */
+/** A cluster that is given more to store than its nodes can hold, and whose states may not go to disk. */
 class FullMemoryTest {
     @Shared
     static class Crate {
@@ -159,13 +159,13 @@ class FullMemoryTest {
 
     @Test
     void statesOutsideTheHeapStopGrowingAndAllElseGoesOn() throws Exception {
-        run("full-off-heap", List.of("-XX:MaxDirectMemorySize=40m"), 3_000, 20);
+        run("full-off-heap", List.of("-XX:MaxDirectMemorySize=40m", "-Dweft.coldMegabytes=0"), 3_000, 20);
     }
 
     @Test
     @Tag("long")
     void andSoDoThoseInTheHeap() throws Exception {
-        run("full-heap", List.of("-Xmx256m"), 20_000, 128);
+        run("full-heap", List.of("-Xmx256m", "-Dweft.coldMegabytes=0"), 20_000, 128);
     }
 
     private static void run(String name, List<String> options, int size, int leastMegabytes) throws Exception {

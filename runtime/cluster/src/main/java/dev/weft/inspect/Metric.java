@@ -26,6 +26,14 @@ public enum Metric {
     CARRIED_BYTES("carried_bytes_total", "Bytes of unsaved records that have arrived in messages."),
     KEEP_REQUESTS("keep_requests_total", "Times that the node sent records to a failed shard, or past a slow log."),
     MEMORY_USED("memory_used_percent", "How much of a node's memory budget is used. At 90, states may not grow."),
+    COLD_STATES("cold_states", "States in a node's copies that are on its disk, and not in its memory."),
+    COLD_BYTES("cold_bytes", "What the files of those states take."),
+    COLD_READS("cold_reads_total", "States that have been read from those files in the background."),
+    COLD_BLOCKING_READS(
+            "cold_blocking_reads_total", "States that have been read from them while the node's other work waited."),
+    COLD_DAMAGED_FILES(
+            "cold_damaged_files",
+            "Those files that cannot be read in full, until the other copies have made up for it."),
     TRANSACTIONS_COMMITTED(
             "transactions_committed_total", "Transactions of this member's threads that have committed."),
     TRANSACTIONS_UNDONE("transactions_undone_total", "Those that were undone, because they threw or were refused."),

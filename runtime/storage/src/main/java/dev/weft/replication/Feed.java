@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Feed extends Quorum.Disk {
     private static final int CHUNK_BYTES = 128 << 10;
 
-    /** Chunks not yet on the receiver's disk. This paces a copy by that disk, and keeps its group commits short. */
+    /** Runs of chunks, each of about that size, that are not yet on the receiver's disk. This paces a copy by that disk, and keeps its group commits short. */
     private static final int CHUNKS_IN_FLIGHT = 2;
 
     private static final int BACKLOG_BYTES = 16 << 20;
@@ -46,12 +46,21 @@ final class Feed extends Quorum.Disk {
     private ItemBatcher.Batch lane;
     private Store.@Nullable Scan scan;
 
+    /** How many runs of chunks may be sent now, and what has been sent of the next. */
+    private int runsOwed;
+
+    private int runBytes;
+
+    /** The scan waits for cold values. */
+    private boolean isReading;
+
     /** The answer to the probe. */
     private long position;
 
     private long lastWrite;
     private boolean intact;
     private boolean hasRoom;
+    private boolean needsEveryValue;
 
     /** The leader's stamp when this copy had been sent everything. */
     private long syncedAt;
@@ -133,6 +142,7 @@ final class Feed extends Quorum.Disk {
                 intact = body.bool();
                 hasRoom = body.bool();
                 lastWrite = body.i64();
+                needsEveryValue = body.bool();
             }
             case REPLICA_SET_STORED -> versionOwed = number >= versionOwed ? 0 : versionOwed;
             case NO_ROOM -> pause();
@@ -172,11 +182,21 @@ final class Feed extends Quorum.Disk {
             lane = peer.bulk();
             lane.backlog();
             lane.add(Item.COPY_START, replica.shard, session, 0);
-            scan = replica.copy().scan();
-            for (int i = 0; i < CHUNKS_IN_FLIGHT; i++) {
-                sendChunk();
-            }
+            scan = replica.copy().scan(needsEveryValue ? 0 : sharedUpTo());
+            runsOwed = CHUNKS_IN_FLIGHT;
+            runBytes = 0;
+            isReading = false;
+            sendChunks();
         }
+    }
+
+    /** The stamp up to which the two copies probably have one history. The receiver checks each value that it keeps. */
+    private long sharedUpTo() {
+        int itsTerm = Stamp.term(position);
+        return itsTerm >= term
+                ? position
+                : Math.min(
+                        position, Math.max(Stamp.of(itsTerm, 0), replica.cuts().last(itsTerm)));
     }
 
     private boolean replayLive(long after) {
@@ -187,15 +207,42 @@ final class Feed extends Quorum.Disk {
                                 peer.live().add(Item.RECORDS, replica.shard, session, 0, record, offset, length));
     }
 
-    /** Does nothing once the last has gone. */
+    /** Sends another run of chunks. Does nothing once the last has gone. */
     void sendChunk() {
+        runsOwed++;
+        sendChunks();
+    }
+
+    private void sendChunks() {
         replica.copy().passOn(); // that may pause this feed
-        if (scan == null) {
-            return;
+        while (scan != null && runsOwed > 0 && !isReading) {
+            Store.Scan running = scan;
+            isReading = !running.isReady(CHUNK_BYTES, () -> hasRead(running));
+            if (!isReading) {
+                sendNext(running);
+            }
         }
+    }
+
+    private void hasRead(Store.Scan running) {
+        Leader leader = replica.leader;
+        if (running.equals(scan) && leader != null && leader.feeds(this)) {
+            isReading = false;
+            sendChunks();
+            leader.advance();
+        }
+    }
+
+    private void sendNext(Store.Scan running) {
         Out chunk = new Out((int) Math.min(CHUNK_BYTES, replica.copy().bytes()) + 1024);
-        boolean more = scan.next(chunk, CHUNK_BYTES);
-        lane.add(Item.CHUNK, replica.shard, session, 0, chunk.array(), 0, chunk.size());
+        boolean more = running.next(chunk, CHUNK_BYTES);
+        runBytes += chunk.size();
+        boolean endsRun = !more || runBytes >= CHUNK_BYTES / 2;
+        lane.add(Item.CHUNK, replica.shard, session, endsRun ? 0 : 1, chunk.array(), 0, chunk.size());
+        if (endsRun) {
+            runsOwed--;
+            runBytes = 0;
+        }
         if (!more) {
             scan = null;
             byte[] cuts = replica.cuts().toBytes();

@@ -28,7 +28,8 @@ final class Follower {
         Out body = new Out()
                 .bool(replica.intact)
                 .bool(!site.store.full())
-                .i64(replica.cuts().lastWrite(replica.stamp()));
+                .i64(replica.cuts().lastWrite(replica.stamp()))
+                .bool(replica.needsEveryValue);
         this.leader.live().add(Item.POSITION, replica.shard, session, replica.stamp(), body.array(), 0, body.size());
     }
 
@@ -58,8 +59,7 @@ final class Follower {
             site.condition.refusedACopy();
         }
         if (outgrowsMemory || (length > 0 && item != Item.NOTE && site.store.full())) {
-            answer(Item.NO_ROOM, 0);
-            replica.seal();
+            giveUp();
             return;
         }
         switch (item) {
@@ -69,10 +69,7 @@ final class Follower {
                 acknowledge();
             }
             case COPY_START -> staged = site.store.stage(replica.shard);
-            case CHUNK -> {
-                Objects.requireNonNull(staged).install(body, offset, length);
-                site.whenDurable(() -> answer(Item.CHUNK_TAKEN, site.isShortOfCores() ? 1 : 0));
-            }
+            case CHUNK -> install(body, offset, length, number == 0);
             case REPLICA_SET -> site.whenDurable(() -> answer(Item.REPLICA_SET_STORED, number));
             case COPY_END -> {
                 replica.replace(Objects.requireNonNull(staged), Arrays.copyOfRange(body, offset, offset + length));
@@ -86,6 +83,23 @@ final class Follower {
                 }
             }
             default -> throw new IllegalArgumentException("a follower was sent " + item);
+        }
+    }
+
+    /** The leader begins a new session. */
+    private void giveUp() {
+        answer(Item.NO_ROOM, 0);
+        replica.seal();
+    }
+
+    private void install(byte[] chunk, int offset, int length, boolean isAwaited) {
+        if (!Objects.requireNonNull(staged).install(chunk, offset, length)) {
+            replica.needsEveryValue = true;
+            giveUp();
+        } else if (isAwaited) {
+            site.crowding.look();
+            site.whenDurable(
+                    () -> site.crowding.whenRoomy(() -> answer(Item.CHUNK_TAKEN, site.isShortOfCores() ? 1 : 0)));
         }
     }
 

@@ -17,6 +17,12 @@ enum Item {
     ASK_CUT,
     /** Answers that. Number: the term's last stamp that counts as saved. */
     CUT,
+    /** Number: 1 while the sender is {@linkplain Crowding crowded}, and then 0. It belongs to no shard or session. */
+    CROWDED,
+    /** Asks any copy for a value, for {@link Mending}. Body: the key. It has no session. */
+    ASK_VALUE,
+    /** Answers that. Number: the version. Body: the copy's mark if it is intact, the key, and the value. */
+    VALUE,
     /** Opens a session. Number: the term. Body: the leader's stamp, and its last write. */
     PROBE,
     /** Body: records in a row. The start of a term comes alone. */
@@ -25,7 +31,7 @@ enum Item {
     CAUGHT_UP,
     /** A full copy follows. */
     COPY_START,
-    /** Body: a part of the full copy. */
+    /** Body: a part of the full copy. Number: 1 if the next one's answer is to stand for this one too. */
     CHUNK,
     /** As {@link #CAUGHT_UP}, for a full copy. Body: the cuts. */
     COPY_END,
@@ -36,7 +42,7 @@ enum Item {
 
     /** As {@link #RECORDS}, for one that the probe showed the leader to lack. These come just before the position. */
     MISSED,
-    /** Answers a probe. Number: the copy's stamp. Body: whether it is intact, whether it has room, and its last write. */
+    /** Answers a probe. Number: the copy's stamp. Body: whether it is intact, whether it has room, its last write, and whether it needs every value. */
     POSITION,
     /** Number: the stamp up to which the copy is on disk. */
     ACK,
@@ -44,7 +50,7 @@ enum Item {
     CHUNK_TAKEN,
     /** The node has that replica-set version on disk. */
     REPLICA_SET_STORED,
-    /** The copy has ended the session, as too much awaits its disk. */
+    /** The copy has ended the session, as too much awaits its disk, or it cannot take the full copy. */
     NO_ROOM;
 
     static final byte[] NO_BODY = {};

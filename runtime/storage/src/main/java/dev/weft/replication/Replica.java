@@ -1,6 +1,7 @@
 package dev.weft.replication;
 
 import dev.weft.model.Records;
+import dev.weft.model.Ref;
 import dev.weft.model.Stamp;
 import dev.weft.store.Store;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ final class Replica extends Quorum.Disk implements Store.Sender {
      * cannot show that, so this is never stored.
      */
     boolean intact;
+
+    /** A full copy has left out a value that this one lacks, so the next must leave out none. */
+    boolean needsEveryValue;
 
     private final Site site;
     private Store.Copy copy;
@@ -76,9 +80,15 @@ final class Replica extends Quorum.Disk implements Store.Sender {
         site.applied(length + rest.length);
     }
 
+    @Override
+    public void lacks(Ref ref) {
+        site.mending.ask(shard, ref);
+    }
+
     /** Puts a full copy in this one's place. */
     void replace(Store.Staged staged, byte[] itsCuts) {
         copy = staged.commit(itsCuts);
+        needsEveryValue = false;
         copy.sendTo(this);
         cuts = new Cuts(itsCuts, copy.stamp());
         site.diskQueue.add(site.store.appended(), this, copy.stamp());

@@ -114,6 +114,36 @@ public final class Replicator implements Shards {
     }
 
     @Override
+    public boolean isAtHand(int shard, Ref ref) {
+        return serving(shard).replica.copy().isAtHand(ref);
+    }
+
+    @Override
+    public boolean fetch(int shard, Iterable<Ref> refs, Runnable then) {
+        return serving(shard).replica.copy().fetch(refs, then);
+    }
+
+    @Override
+    public void fetchForCall(int shard, Ref ref, Runnable then) {
+        serving(shard).replica.copy().fetchForCall(ref, then);
+    }
+
+    @Override
+    public int firstByte(int shard, Ref ref) {
+        return serving(shard).replica.copy().firstByte(ref);
+    }
+
+    @Override
+    public int length(int shard, Ref ref) {
+        return serving(shard).replica.copy().length(ref);
+    }
+
+    @Override
+    public long count(int shard, byte[] prefix) {
+        return serving(shard).replica.copy().count(prefix);
+    }
+
+    @Override
     public byte[] write(int shard, Ref ref, byte @Nullable [] value, long after, long round) {
         Leader leader = serving(shard);
         if (value == null) {
@@ -185,7 +215,7 @@ public final class Replicator implements Shards {
             site.tickSoon();
             return true;
         }
-        return leader(shard).congested();
+        return leader(shard).congested() || site.crowding.holdsBack(shard);
     }
 
     @Override
@@ -231,6 +261,11 @@ public final class Replicator implements Shards {
     @Override
     public long offHeapBytes() {
         return site.store.offHeapBytes();
+    }
+
+    @Override
+    public Store.ColdUse coldUse() {
+        return site.store.coldUse();
     }
 
     @Override
@@ -297,7 +332,7 @@ public final class Replicator implements Shards {
         givings.clear();
         site.condition.mapSays(null);
         site.outbox.clear();
-        site.room.follow(layout, self);
+        site.follow(layout, self);
     }
 
     private void hold(int shard) {
@@ -324,7 +359,7 @@ public final class Replicator implements Shards {
         }
         memory.noted(view.epoch());
         site.outbox.forgetEvicted(view);
-        site.room.follow(layout, self);
+        site.follow(layout, self);
         // Old roles all end first, so that no listener hears of one shard while another is still wrongly served.
         for (Replica replica : held) {
             if (replica.leader != null && leadsABrokenTerm(replica)) {
@@ -415,6 +450,8 @@ public final class Replicator implements Shards {
             int offset = message.skip(length);
             if (item == Item.ROOM) {
                 site.room.reported(from, number);
+            } else if (item == Item.CROWDED) {
+                site.crowding.reported(from, number != 0);
             } else if (item == Item.SYNC) {
                 // Records on disk have put their acknowledgements in the batch by the time that this runs.
                 site.whenDurable(site.outbox.peer(from).live().sendSoon);
@@ -435,6 +472,10 @@ public final class Replicator implements Shards {
                 long cut = leader(replica.shard).oldCut((int) number);
                 site.outbox.peer(from).live().add(Item.CUT, replica.shard, 0, cut);
             }
+        } else if (item == Item.ASK_VALUE) {
+            site.mending.asked(replica, from, new Ref(Arrays.copyOfRange(body, offset, offset + length)));
+        } else if (item == Item.VALUE) {
+            site.mending.answered(replica, number, new In(body, offset, length));
         } else if (item.isForLeader()) {
             if (replica.leader != null) {
                 replica.leader.receive(from, session, item, number, body, offset, length);

@@ -126,6 +126,7 @@ final class RoomReports implements Room {
 
     private void look() {
         budget.measure(site.loop.nanoTime());
+        site.crowding.look();
         long room = Math.min(AMPLE_BYTES, budget.roomForWrites());
         if (room == 0 && budget.roomForLoads() == 0) {
             room = NONE_FOR_LOADS;

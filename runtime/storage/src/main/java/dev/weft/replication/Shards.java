@@ -2,8 +2,10 @@ package dev.weft.replication;
 
 import dev.weft.model.Records;
 import dev.weft.model.Ref;
+import dev.weft.store.Store;
 import dev.weft.store.delta.Edits;
 import dev.weft.store.delta.Patch;
+import dev.weft.store.table.Table;
 import dev.weft.wire.In;
 import java.util.List;
 import java.util.Objects;
@@ -26,6 +28,43 @@ public interface Shards {
 
     /** Says that the value will soon be read or written, if its shard is served here. Only speed depends on it. */
     default void expect(Ref ref) {}
+
+    /** See {@link Store.Copy#isAtHand}. Whoever reads an object's value must see to that first. Keys whose class begins {@code weft.} and has a hyphen never go cold. */
+    default boolean isAtHand(int shard, Ref ref) {
+        return true;
+    }
+
+    /** See {@link Store.Copy#fetch}. The shard may no longer be served when the action runs. */
+    default boolean fetch(int shard, Iterable<Ref> refs, Runnable then) {
+        return true;
+    }
+
+    /** See {@link Store.Copy#fetchForCall}. */
+    default void fetchForCall(int shard, Ref ref, Runnable then) {
+        throw new IllegalStateException(ref + " is at hand");
+    }
+
+    /** See {@link Store.Copy#firstByte}. */
+    default int firstByte(int shard, Ref ref) {
+        In value = view(shard, ref);
+        return value == null ? -1 : value.u8();
+    }
+
+    /** About the value's length, or 0. It needs no disk. */
+    default int length(int shard, Ref ref) {
+        In value = view(shard, ref);
+        return value == null ? 0 : value.remaining();
+    }
+
+    /** No fewer than the refs with that prefix. If that names a class, no other class adds to this, nor to the cost of {@link #refs}. */
+    default long count(int shard, byte[] prefix) {
+        return size(shard);
+    }
+
+    /** Of all the copies here, served or not. */
+    default Store.ColdUse coldUse() {
+        return Store.ColdUse.NONE;
+    }
 
     /** A copy of the newest value written, saved or not. */
     byte @Nullable [] read(int shard, Ref ref);
@@ -98,7 +137,7 @@ public interface Shards {
     /** The stamp of the log's newest entry. The log also makes some itself, to open and to drop guests. */
     long written(int shard);
 
-    /** Whether so much is unsaved that writers should wait for the next {@link Listener#saved}. */
+    /** Whether so much is unsaved, or a copy's memory is so busy making room, that writers should wait for the next {@link Listener#saved}. */
     boolean congested(int shard);
 
     /** Every ref in the shard that starts with the prefix. */
@@ -109,7 +148,12 @@ public interface Shards {
         return part == 0 ? refs(shard, prefix) : List.of();
     }
 
-    /** See {@link dev.weft.store.Store.Copy#changed}. */
+    /** The one of those shares that has the ref. */
+    static int part(Ref ref, int parts) {
+        return Table.part(ref, parts);
+    }
+
+    /** See {@link Store.Copy#changed}. */
     long changed(int shard, byte[] prefix, long since, long from, int effort, List<Ref> into);
 
     /** The stamp of the record that last wrote the value, or 0 if there is none. */

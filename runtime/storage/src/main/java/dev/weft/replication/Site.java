@@ -2,6 +2,7 @@ package dev.weft.replication;
 
 import dev.weft.loop.Loop;
 import dev.weft.membership.Membership;
+import dev.weft.placement.Layout;
 import dev.weft.store.Store;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,8 @@ final class Site {
     final DiskQueue diskQueue = new DiskQueue();
     final OldVersions oldVersions;
     final RoomReports room;
+    final Crowding crowding;
+    final Mending mending = new Mending(this);
 
     /** By shard: the leaders whose logs are read, and those of them that serve. Each {@link Service} keeps its own places. */
     @Nullable
@@ -42,6 +45,22 @@ final class Site {
         this.membership = membership;
         this.tick = tick;
         this.room = new RoomReports(this);
+        this.crowding = new Crowding(this, this::wakeWriters);
+    }
+
+    /** This node has that ID in the layout, or {@link dev.weft.placement.Node#NONE} while it is no member. */
+    void follow(Layout layout, int self) {
+        crowding.follow(layout, self);
+        mending.follow(layout, self);
+        room.follow(layout, self);
+    }
+
+    private void wakeWriters() {
+        for (Leader leader : read) {
+            if (leader != null) {
+                leader.service.announceSaved();
+            }
+        }
     }
 
     /** By the controllers' clocks, of which a member has heard a majority. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's shard copies. Every method and callback, here and on what it returns, runs under the loop lock and never
- * waits for the disk.
+ * waits for the disk. The one exception is to read a <em>cold</em> value that is not {@linkplain Copy#isAtHand at hand}.
  *
  * <p>Each change shows in memory at once and is appended to one log. It is on disk once {@link #durable} reaches what
  * {@link #appended} was just after it. A crash keeps a prefix of all the changes, of all shards, in the order made.
@@ -89,6 +89,28 @@ public interface Store {
     /** The node's budget, in which its copies count. */
     MemoryBudget budget();
 
+    /** Has values that are not used go cold, if the budget asks for that. It looks by itself at each commit. */
+    void makeRoom();
+
+    /** Whether memory fills faster than values go cold, so that writers should wait. That never lasts while none can go. */
+    boolean isMakingRoom();
+
+    /** The action runs when that may have ended. There is only one. */
+    void onRoom(Runnable action);
+
+    ColdUse coldUse();
+
+    /**
+     * The cold values of all copies.
+     *
+     * @param reads how many have been read off the loop since the start
+     * @param blockingReads how many have been read on it
+     * @param damagedFiles how many files have values that are yet to be moved out or mended
+     */
+    record ColdUse(long values, long fileBytes, long reads, long blockingReads, int damagedFiles) {
+        public static final ColdUse NONE = new ColdUse(0, 0, 0, 0, 0);
+    }
+
     /** Listeners are called in the order they were added. */
     void listen(Listener listener);
 
@@ -115,6 +137,36 @@ public interface Store {
         byte[] meta();
 
         void setMeta(byte[] meta);
+
+        /**
+         * Whether the value, if there is one, can be read without the disk. That stays so during this hold of the lock, until several others have been
+         * read. Reading any other blocks, and may be an UncheckedIOException. No change, and no question about a key, needs the disk.
+         */
+        boolean isAtHand(Ref ref);
+
+        /**
+         * True if the first is at hand, or there is none. Otherwise it starts to read that and some of the next, and the action runs later, when it is
+         * time to ask again. They stay cold.
+         */
+        boolean fetch(Iterable<Ref> refs, Runnable then);
+
+        /** The same, for a value that is not at hand and that a call needs. It comes first, and turns warm if that happens often. */
+        void fetchForCall(Ref ref, Runnable then);
+
+        /** As {@link #fetch}, for a copy that {@linkplain Sender#lacks lacks} the value. So a failure is not passed on at once. */
+        boolean fetchToMend(Ref ref, Runnable then);
+
+        /** Takes another copy's value, which must never change, if the key is cold and has that version. */
+        void mend(Ref ref, long version, byte[] value);
+
+        /** The value's first byte, or -1 if the key has no value. It needs the disk only just after a cold value has been changed in part. */
+        int firstByte(Ref ref);
+
+        /** About the value's length, or 0. */
+        int length(Ref ref);
+
+        /** See {@link dev.weft.store.table.Table#count}. */
+        long count(byte[] prefix);
 
         /** A copy of the value. */
         byte @Nullable [] read(Ref ref);
@@ -147,7 +199,7 @@ public interface Store {
         /** How many values it has. */
         long size();
 
-        /** About how many bytes its keys and values take. */
+        /** About how many bytes its keys and warm values take. */
         long bytes();
 
         /**
@@ -200,7 +252,12 @@ public interface Store {
         boolean replay(long after, RecordReader reader);
 
         /** Starts to read the whole copy while changes go on. It holds nothing, so it may just be abandoned. */
-        Scan scan();
+        default Scan scan() {
+            return scan(0);
+        }
+
+        /** The same, but it leaves out the cold values up to that version, which the receiver's old copy probably has. */
+        Scan scan(long knownUpTo);
     }
 
     /** Takes records in order. The bytes are valid only during the call. */
@@ -218,6 +275,9 @@ public interface Store {
          * @param position they are on disk once {@link Store#durable} has reached this
          */
         void send(byte[] run, int length, byte[] rest, long position);
+
+        /** The key's cold value cannot be read. This is said again from time to time, until it is {@linkplain Copy#mend mended}. */
+        default void lacks(Ref ref) {}
     }
 
     /**
@@ -225,14 +285,22 @@ public interface Store {
      * chunk, <em>in the one order in which they were taken and applied</em>.
      */
     interface Scan {
+        /** Whether {@link #next} needs no disk now. If it does, the action runs later, when it is time to ask again. */
+        default boolean isReady(int maxBytes, Runnable then) {
+            return true;
+        }
+
         /** Writes the next chunk, of about that size at most, however large the values. False if it was the last. */
         boolean next(Out chunk, int maxBytes);
     }
 
     /** A copy that is being received. End it with {@link #commit} or {@link #abort}: it holds up compaction. */
     interface Staged {
-        /** A chunk out of order with the others or with the changes is an IllegalArgumentException. */
-        void install(byte[] chunk, int offset, int length);
+        /**
+         * False if the chunk leaves out a value that the shard's present copy lacks, and then this one must be aborted. A chunk out of order
+         * with the others or with the changes is an IllegalArgumentException.
+         */
+        boolean install(byte[] chunk, int offset, int length);
 
         /** As {@link Copy#apply}. A change before the first chunk is ignored, as the chunks include it. */
         void apply(byte[] run, int offset, int length);

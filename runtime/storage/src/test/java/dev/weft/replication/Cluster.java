@@ -28,8 +28,12 @@ final class Cluster {
     final List<FakeNode> nodes = new ArrayList<>();
     final List<Ledger> ledgers;
 
+    /** What each node keeps in memory of its values. */
+    private long warmBytes = Long.MAX_VALUE;
+
     boolean writing = true;
     int valueBytes = 40;
+    int keys = 12;
     double hurriedShare = 0.3;
 
     Cluster(long seed, int nodeCount, int machines, int shards) {
@@ -56,6 +60,11 @@ final class Cluster {
                 .toList();
     }
 
+    void keepWarmAtMost(long bytes) {
+        warmBytes = bytes;
+        nodes.forEach(node -> node.store.keepWarmAtMost(bytes));
+    }
+
     void add(String machine) {
         nodes.add(start("n" + nodes.size(), machine, new MemoryDisk()));
     }
@@ -80,6 +89,7 @@ final class Cluster {
 
     private FakeNode start(String name, String machine, MemoryDisk disk) {
         FakeNode node = new FakeNode(time, controllers, name, machine, disk);
+        node.store.keepWarmAtMost(warmBytes);
         node.shards.listen(new Shards.Listener() {
             @Override
             public void read(int shard, List<byte[]> guests) {
@@ -162,7 +172,7 @@ final class Cluster {
         byte[] value = new byte[1 + time.random.nextInt(valueBytes)];
         time.random.nextBytes(value);
         ledgers.get(shard)
-                .write(node, Ref.of("T", "k" + time.random.nextInt(12)), time.random.nextInt(8) == 0 ? null : value);
+                .write(node, Ref.of("T", "k" + time.random.nextInt(keys)), time.random.nextInt(8) == 0 ? null : value);
         if (time.random.nextDouble() < hurriedShare) {
             node.shards.hurry(shard);
         }

@@ -39,6 +39,17 @@ class RandomFaultsTest {
                 .doesNotThrowAnyException();
     }
 
+    /** Values go cold as fast as they can. Some seeds' are so short that most changes are edits. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void alsoWithColdValues(long seed) {
+        Storm storm = new Storm(seed, _ -> "");
+        storm.cluster.keepWarmAtMost(0);
+        storm.cluster.valueBytes = seed % 2 == 0 ? 3 : 40;
+        storm.cluster.keys = 150;
+        assertThatCode(storm::run).as("seed %d", seed).doesNotThrowAnyException();
+    }
+
     private static final class Storm {
         private final Random random;
         private final Cluster cluster;

@@ -23,7 +23,6 @@ import dev.weft.thread.submission.Submissions;
 import dev.weft.timers.TimerHost;
 import dev.weft.timers.TimerScheduler;
 import dev.weft.timers.WakeUpKey;
-import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.List;
 import java.util.Objects;
@@ -107,8 +106,7 @@ final class WakeUps implements TimerHost {
 
     @Override
     public int savedBytes(int shard, Ref object) {
-        In stored = local.shards().view(shard, object);
-        return stored == null ? 0 : stored.remaining();
+        return local.shards().length(shard, object);
     }
 
     @Override

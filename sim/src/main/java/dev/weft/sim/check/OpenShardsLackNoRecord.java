@@ -7,6 +7,7 @@ import dev.weft.replication.Shards;
 import dev.weft.sim.check.Ledger.Entry;
 import dev.weft.sim.cluster.Stack;
 import dev.weft.sim.world.Timeline;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -81,7 +82,7 @@ public final class OpenShardsLackNoRecord implements Ledger.Listener {
         View view = primary.membership.view();
         openings.put(shard, new Opening(shards.term(shard), view));
         keysOf(shard).forEach((ref, key) -> {
-            byte[] value = shards.read(shard, ref);
+            byte[] value = valueOf(shards, shard, ref, key);
             while (!key.records.isEmpty() && !Arrays.equals(key.records.getLast().value, value)) {
                 Entry record = key.records.removeLast();
                 lost.put(record, view);
@@ -94,6 +95,20 @@ public final class OpenShardsLackNoRecord implements Ledger.Listener {
             key.opened = value;
             key.records.clear();
         });
+    }
+
+    /** A cold value on a damaged disk has yet to be mended, and then only its version tells which it is. */
+    private static byte @Nullable [] valueOf(Shards shards, int shard, Ref ref, Key key) {
+        try {
+            return shards.read(shard, ref);
+        } catch (UncheckedIOException e) {
+            for (Entry record : key.records) {
+                if (record.stamp == shards.version(shard, ref)) {
+                    return record.value;
+                }
+            }
+            return key.opened;
+        }
     }
 
     private Map<Ref, Key> keysOf(int shard) {

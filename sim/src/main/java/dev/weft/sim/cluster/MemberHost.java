@@ -5,7 +5,6 @@ import dev.weft.sim.world.Host;
 import dev.weft.sim.world.Machine;
 import dev.weft.sim.world.SimProcess;
 import dev.weft.sim.world.Timeline;
-import dev.weft.store.Store;
 import dev.weft.store.log.LogStore;
 import dev.weft.thread.api.Application;
 import java.io.IOException;
@@ -15,6 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A node, or without a drive a client. */
 public final class MemberHost extends Host {
+    /** With one seed in so many, states go cold as soon as a node has more than a few. */
+    private static final int COLD_ONE_IN = 3;
+
+    private static final int WARM_BYTES = 64;
+
     private final Cluster cluster;
     private final @Nullable Drive drive;
     private final Function<Stack, Application> application;
@@ -64,10 +68,13 @@ public final class MemberHost extends Host {
         LogStore.Sizes sizes = cluster.shape.nodes() > 20
                 ? new LogStore.Sizes(4 << 10, 16 << 10, 1 << 10, 1 << 20)
                 : LogStore.Sizes.SMALL;
-        Store store = drive == null
+        LogStore store = drive == null
                 ? null
                 : LogStore.open(
                         fresh, drive.files(), "sim", name, drive.newWorker(fresh), drive.newWorker(fresh), sizes);
+        if (store != null && timeline.seed % COLD_ONE_IN == COLD_ONE_IN - 1) {
+            store.keepWarmAtMost(WARM_BYTES);
+        }
         stack = new Stack(cluster, fresh, store, this::isGone, application);
         cluster.booted(stack);
         stack.membership.start();

@@ -3,6 +3,7 @@ package dev.weft.sim.cluster;
 import dev.weft.model.Records;
 import dev.weft.model.Ref;
 import dev.weft.replication.Shards;
+import dev.weft.store.Store;
 import dev.weft.store.delta.Edits;
 import dev.weft.wire.In;
 import java.util.ArrayList;
@@ -93,6 +94,41 @@ public final class WatchedShards implements Shards {
     @Override
     public @Nullable In view(int shard, Ref ref) {
         return shards.view(shard, ref);
+    }
+
+    @Override
+    public boolean isAtHand(int shard, Ref ref) {
+        return shards.isAtHand(shard, ref);
+    }
+
+    @Override
+    public boolean fetch(int shard, Iterable<Ref> refs, Runnable then) {
+        return shards.fetch(shard, refs, then);
+    }
+
+    @Override
+    public void fetchForCall(int shard, Ref ref, Runnable then) {
+        shards.fetchForCall(shard, ref, then);
+    }
+
+    @Override
+    public int firstByte(int shard, Ref ref) {
+        return shards.firstByte(shard, ref);
+    }
+
+    @Override
+    public int length(int shard, Ref ref) {
+        return shards.length(shard, ref);
+    }
+
+    @Override
+    public long count(int shard, byte[] prefix) {
+        return shards.count(shard, prefix);
+    }
+
+    @Override
+    public Store.ColdUse coldUse() {
+        return shards.coldUse();
     }
 
     @Override

@@ -39,7 +39,11 @@ public final class Timeline {
         }
     }
 
+    /** For a choice that is to change no other of the run. */
+    public final long seed;
+
     public Timeline(long seed, @Nullable Consumer<String> tracer) {
+        this.seed = seed;
         this.random = new SplittableRandom(seed);
         this.tracer = tracer;
     }

@@ -127,7 +127,8 @@ class FullMemoryCallsTest {
     void start(TestInfo test) throws InterruptedException {
         cluster = TestCluster.start(
                 test.getTestMethod().orElseThrow().getName(),
-                ClusterSpec.of(3, List.of(APP)).withJvmOptions(List.of("-XX:MaxDirectMemorySize=40m")));
+                ClusterSpec.of(3, List.of(APP))
+                        .withJvmOptions(List.of("-XX:MaxDirectMemorySize=40m", "-Dweft.coldMegabytes=0")));
     }
 
     @Test

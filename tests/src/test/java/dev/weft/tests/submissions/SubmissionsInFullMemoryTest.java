@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 @Tag("long")
 @OnCluster(
         nodes = 3,
-        jvmOptions = {"-Xmx256m", "-XX:MaxDirectMemorySize=40m"},
+        jvmOptions = {"-Xmx256m", "-XX:MaxDirectMemorySize=40m", "-Dweft.coldMegabytes=0"},
         minutes = 8)
 class SubmissionsInFullMemoryTest {
     private static final int THREADS = 24;

@@ -21,6 +21,14 @@ public interface Disk {
         return bytes;
     }
 
+    /** Opens the file for many reads. An interrupt does not end them. */
+    default Reader reader(String name) throws IOException {
+        return (position, into) -> read(name, position, into, 0, into.length);
+    }
+
+    /** About how much more the folder's files may take. */
+    long freeBytes() throws IOException;
+
     /** Opens the file for writing, and makes it if there is none. */
     File open(String name) throws IOException;
 
@@ -32,6 +40,15 @@ public interface Disk {
 
     /** Makes the files' names durable. */
     void syncFolder() throws IOException;
+
+    /** A file open for reading. */
+    interface Reader extends java.io.Closeable {
+        /** Fills the array from the position on. */
+        void read(long position, byte[] into) throws IOException;
+
+        @Override
+        default void close() throws IOException {}
+    }
 
     /** A file open for writing. */
     interface File extends java.io.Closeable {

@@ -8,6 +8,7 @@ import dev.weft.config.PrivateFiles;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -65,6 +66,31 @@ public final class FolderDisk implements Disk, Closeable {
                 done += read;
             }
         }
+    }
+
+    /** An interrupt would close a channel. */
+    @Override
+    public Reader reader(String name) throws IOException {
+        RandomAccessFile file = new RandomAccessFile(folder.resolve(name).toFile(), "r");
+        return new Reader() {
+            @Override
+            public void read(long position, byte[] into) throws IOException {
+                file.seek(position);
+                for (int left = into.length; left > 0; left -= MAX_TRANSFER) {
+                    file.readFully(into, into.length - left, Math.min(MAX_TRANSFER, left));
+                }
+            }
+
+            @Override
+            public void close() throws IOException {
+                file.close();
+            }
+        };
+    }
+
+    @Override
+    public long freeBytes() {
+        return folder.toFile().getUsableSpace();
     }
 
     @Override

@@ -44,6 +44,16 @@ public final class MemoryDisk implements Disk {
         capacity = full ? bytes() : Long.MAX_VALUE;
     }
 
+    /** From now on, its files may take so much in all. */
+    public void capacity(long bytes) {
+        capacity = bytes;
+    }
+
+    @Override
+    public long freeBytes() {
+        return capacity == Long.MAX_VALUE ? capacity : capacity - bytes();
+    }
+
     public long bytes() {
         return files.values().stream().mapToLong(file -> file.cached.length).sum();
     }
@@ -98,6 +108,9 @@ public final class MemoryDisk implements Disk {
         Content file = existing(name);
         if (file.badOffset >= position && file.badOffset < position + length) {
             throw new IOException("Input/output error");
+        }
+        if (position + length > file.cached.length) {
+            throw new java.io.EOFException(name + " ends at byte " + file.cached.length);
         }
         System.arraycopy(file.cached, Math.toIntExact(position), into, offset, length);
     }

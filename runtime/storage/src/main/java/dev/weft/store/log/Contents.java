@@ -4,6 +4,8 @@ import dev.weft.store.memory.MemoryBudget.Amount;
 import dev.weft.store.table.Pages;
 import dev.weft.store.table.TableBuilder;
 import dev.weft.wire.Bytes;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
@@ -126,6 +128,26 @@ final class Contents {
             }
         }
         return Math.min(end, oldestBase);
+    }
+
+    /** What the tables' warm entries take. */
+    long warmBytes() {
+        long bytes = 0;
+        for (CopyState copy : copies.values()) {
+            bytes += copy.warmBytes();
+        }
+        for (TableBuilder image : staged.values()) {
+            bytes += image.table.cold.warmBytes();
+        }
+        return bytes;
+    }
+
+    /** The numbers of the files that the copies' cold entries point into. */
+    IntSet coldFiles() {
+        IntSet files = new IntOpenHashSet();
+        copies.values()
+                .forEach(copy -> files.addAll(copy.table().cold.bytesByFile().keySet()));
+        return files;
     }
 
     /** No less than a snapshot of everything takes in the log. */

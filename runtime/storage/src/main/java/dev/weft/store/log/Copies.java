@@ -1,11 +1,13 @@
 package dev.weft.store.log;
 
 import dev.weft.loop.Loop;
+import dev.weft.store.cold.ColdValues;
 import dev.weft.store.delta.Slice;
 import dev.weft.store.table.ChangeMaker;
 import dev.weft.store.table.Lookahead;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /** A store's {@link LoggedCopy}s and what they share. It has their fresh records passed on by the end of the loop's batch. */
@@ -34,12 +36,18 @@ final class Copies {
         return byShard.get(shard);
     }
 
+    /** In no special order. */
+    Collection<LoggedCopy> all() {
+        return byShard.values();
+    }
+
     /** It takes the place of any copy that the shard has. */
-    LoggedCopy add(int shard, CopyState state) {
+    LoggedCopy add(int shard, CopyState state, ColdValues cold) {
         remove(shard);
-        LoggedCopy copy = new LoggedCopy(this, shard, state);
+        LoggedCopy copy = new LoggedCopy(this, cold, shard, state);
         byShard.put(shard, copy);
         state.startTail();
+        cold.keep(copy);
         shareTails();
         return copy;
     }
@@ -60,6 +68,12 @@ final class Copies {
     long append(RecordType type, int shard, Slice body) {
         passOn();
         return log.append(type, shard, body);
+    }
+
+    /** The same, for a body that is a record and its rest. */
+    void append(RecordType type, int shard, byte[] record, byte[] rest) {
+        passOn();
+        log.append(type, shard, record, 0, record.length, rest);
     }
 
     void passOnLater(LoggedCopy copy) {

@@ -155,11 +155,21 @@ final class CopyState {
         return tail.replay(after, reader);
     }
 
+    /** For this node's own log, so it reads no cold value. */
     Scan scan() {
         TableScan scan = new TableScan(table, () -> stamp);
         return (chunk, maxBytes) -> {
             var _ = table();
             return scan.next(chunk, maxBytes);
         };
+    }
+
+    /** It may leave out the changes that are put off. */
+    long warmBytes() {
+        return table.cold.warmBytes();
+    }
+
+    long coldCount() {
+        return table.cold.count();
     }
 }

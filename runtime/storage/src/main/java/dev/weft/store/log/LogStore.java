@@ -2,13 +2,19 @@ package dev.weft.store.log;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.weft.loop.Loop;
+import dev.weft.model.Ref;
 import dev.weft.store.Store;
+import dev.weft.store.cold.ColdSizes;
+import dev.weft.store.cold.ColdValues;
+import dev.weft.store.cold.Shelf;
 import dev.weft.store.delta.Slice;
 import dev.weft.store.disk.Background;
 import dev.weft.store.disk.Disk;
 import dev.weft.store.disk.FolderDisk;
 import dev.weft.store.memory.MemoryBudget;
 import dev.weft.store.memory.MemoryBudget.Amount;
+import dev.weft.store.table.KnownEntries;
+import dev.weft.store.table.Table;
 import dev.weft.store.table.TableBuilder;
 import dev.weft.wire.Bytes;
 import java.io.Closeable;
@@ -31,10 +37,17 @@ public final class LogStore implements Store, Closeable {
     /** Outside the heap, the network and the files need buffers, and pages are taken a block at a time. */
     private static final int OFF_HEAP_RESERVE = 6 << 20;
 
+    /** A system property, for a disk that the node shares with others. */
+    private static final String COLD_LIMIT = "weft.coldMegabytes";
+
     /** In bytes. Tests use small ones, so that a few records fill files and set off compaction. */
     public record Sizes(int minSegment, int maxSegment, int chunk, int congested) {
         public static final Sizes DEFAULT = new Sizes(256 << 10, 16 << 20, 128 << 10, 8 << 20);
         public static final Sizes SMALL = new Sizes(1 << 10, 4 << 10, 256, 16 << 10);
+
+        ColdSizes cold() {
+            return new ColdSizes(4 * maxSegment, maxSegment / 4, 2 * chunk, congested);
+        }
     }
 
     private final Loop loop;
@@ -47,14 +60,16 @@ public final class LogStore implements Store, Closeable {
     private final Compactor compactor;
     private final @Nullable Damage damage;
     private final Copies copies;
+    private final StoreShelves shelves;
+    private final ColdValues cold;
     private final List<Listener> listeners = new ArrayList<>();
 
     private Closeable resources = () -> {};
 
-    private LogStore(Loop loop, Disk disk, Recovery recovered, Executor writer, Executor janitor, Sizes sizes) {
+    private LogStore(Loop loop, Disk disk, Recovery recovered, Workers workers, Sizes sizes) {
         this.loop = loop;
-        this.writer = new Background(loop, writer);
-        this.janitor = new Background(loop, janitor);
+        this.writer = new Background(loop, workers.writer);
+        this.janitor = new Background(loop, workers.janitor);
         this.contents = recovered.contents;
         // A staged copy either replaces another or gives way, so it is no reason to refuse a write.
         this.budget = new MemoryBudget(() -> contents.memory().minus(contents.stagedMemory()));
@@ -62,23 +77,31 @@ public final class LogStore implements Store, Closeable {
         this.log = new Log(loop, disk, this.writer, this.janitor, sizes, recovered, this::committed);
         this.copies = new Copies(loop, log);
         this.compactor = new Compactor(loop, copies, contents, sizes.chunk());
-        contents.copies().forEach(copies::add);
+        this.shelves = new StoreShelves(loop, copies, contents, sizes);
+        this.cold = new ColdValues(
+                loop, disk, workers.cold, shelves, budget, sizes.cold(), recovered.coldFiles, contents.coldFiles());
+        contents.copies().forEach((shard, state) -> copies.add(shard, state, cold));
     }
+
+    private record Workers(Executor writer, Executor janitor, Executor cold) {}
 
     /** Locks the folder, making it if need be, and reads it. That blocks, so the caller must not hold the loop lock. */
     public static LogStore open(Loop loop, Path folder, String cluster, String node) throws IOException {
         FolderDisk disk = new FolderDisk(folder);
         ExecutorService writer = thread("weft-log");
         ExecutorService janitor = thread("weft-log-files");
+        ExecutorService cold = Executors.newCachedThreadPool(
+                Thread.ofPlatform().name("weft-cold").daemon().factory());
         try {
             long offHeapBytes = offHeapLimit() - OFF_HEAP_RESERVE;
             Recovery recovered = Recovery.run(disk, new FolderOwner(cluster, node), Sizes.DEFAULT, offHeapBytes);
-            LogStore store = start(loop, disk, recovered, writer, janitor, Sizes.DEFAULT);
+            LogStore store = start(loop, disk, recovered, new Workers(writer, janitor, cold), Sizes.DEFAULT);
             // The collector needs a quarter of the heap to work in.
             store.limitMemory(offHeapBytes, Runtime.getRuntime().maxMemory() / 4 * 3);
+            store.limitColdFiles(Long.getLong(COLD_LIMIT, Long.MAX_VALUE >> 20) << 20);
             store.resources = () -> {
                 // A thread that is stuck in the disk may yet write, so then the folder stays locked.
-                if (end(writer) && end(janitor)) {
+                if (end(writer) && end(janitor) && end(cold)) {
                     store.log.closeFile();
                     disk.close();
                 }
@@ -98,18 +121,17 @@ public final class LogStore implements Store, Closeable {
         return given > 0 ? given : Runtime.getRuntime().maxMemory();
     }
 
-    /** A store on any disk. Each executor runs its tasks in order, and never inside the call that hands one over. */
+    /** A store on any disk. Each executor runs its tasks in order, and never inside the call that hands one over. The janitor also serves the cold values. */
     public static LogStore open(
             Loop loop, Disk disk, String cluster, String node, Executor writer, Executor janitor, Sizes sizes)
             throws IOException {
         Recovery recovered = Recovery.run(disk, new FolderOwner(cluster, node), sizes, Long.MAX_VALUE);
-        return start(loop, disk, recovered, writer, janitor, sizes);
+        return start(loop, disk, recovered, new Workers(writer, janitor, janitor), sizes);
     }
 
-    private static LogStore start(
-            Loop loop, Disk disk, Recovery recovered, Executor writer, Executor janitor, Sizes sizes) {
+    private static LogStore start(Loop loop, Disk disk, Recovery recovered, Workers workers, Sizes sizes) {
         try (var _ = loop.lock()) {
-            LogStore store = new LogStore(loop, disk, recovered, writer, janitor, sizes);
+            LogStore store = new LogStore(loop, disk, recovered, workers, sizes);
             store.log.segments.release(recovered.floor);
             return store;
         }
@@ -121,6 +143,7 @@ public final class LogStore implements Store, Closeable {
         try (var _ = loop.lock()) {
             writer.stop();
             janitor.stop();
+            cold.stop();
         }
         resources.close();
     }
@@ -139,7 +162,7 @@ public final class LogStore implements Store, Closeable {
     public Copy create(int shard) {
         CopyState state = new CopyState(contents.pages, copies.append(RecordType.CREATE, shard, EMPTY));
         contents.setCopy(shard, state);
-        return copies.add(shard, state);
+        return copies.add(shard, state, cold);
     }
 
     @Override
@@ -155,7 +178,10 @@ public final class LogStore implements Store, Closeable {
     public Staged stage(int shard) {
         TableBuilder image = new TableBuilder(contents.pages, copies.append(RecordType.STAGE, shard, EMPTY));
         contents.setStaged(shard, image);
-        return new LoggedStage(shard, image);
+        LoggedStage stage = new LoggedStage(shard, image);
+        shelves.addStaged(stage);
+        cold.keep(stage);
+        return stage;
     }
 
     @Override
@@ -237,6 +263,39 @@ public final class LogStore implements Store, Closeable {
         return budget;
     }
 
+    /** No more values go cold once their files take this much. */
+    public void limitColdFiles(long bytes) {
+        cold.limitFiles(bytes);
+    }
+
+    /** For tests: values go cold once the warm ones take more than this, however small they are and whatever the budget. */
+    public void keepWarmAtMost(long bytes) {
+        cold.keepWarmAtMost(bytes);
+    }
+
+    @Override
+    public void makeRoom() {
+        cold.makeRoom();
+    }
+
+    @Override
+    public boolean isMakingRoom() {
+        return cold.isBehind();
+    }
+
+    @Override
+    public void onRoom(Runnable action) {
+        cold.onRoom(action);
+    }
+
+    @Override
+    public ColdUse coldUse() {
+        long values = contents.copies().values().stream()
+                .mapToLong(CopyState::coldCount)
+                .sum();
+        return new ColdUse(values, cold.fileBytes(), cold.reads(), cold.blockingReads(), cold.damagedFiles());
+    }
+
     /** Whether it has room for more copies. */
     public boolean hasMemoryToSpare() {
         return isBelow(MemoryBudget.COPIES_PERCENT);
@@ -268,6 +327,8 @@ public final class LogStore implements Store, Closeable {
             listener.durable(position);
         }
         compactor.committed();
+        shelves.committed(position);
+        cold.makeRoom();
     }
 
     private static ExecutorService thread(String name) {
@@ -285,7 +346,7 @@ public final class LogStore implements Store, Closeable {
         }
     }
 
-    private final class LoggedStage implements Staged {
+    private final class LoggedStage implements Staged, Shelf {
         private final int shard;
         private final TableBuilder image;
 
@@ -295,12 +356,41 @@ public final class LogStore implements Store, Closeable {
         }
 
         @Override
-        public void install(byte[] chunk, int offset, int length) {
+        public boolean install(byte[] chunk, int offset, int length) {
             checkPresent();
             Slice body = new Slice(chunk, offset, length);
-            image.install(body);
-            copies.append(RecordType.STAGED_CHUNK, shard, body);
+            LoggedCopy old = copies.of(shard);
+            body = old == null || old.stamp() == 0 ? body : KnownEntries.complete(body, old.table());
+            if (body != null) {
+                image.install(body);
+                copies.append(RecordType.STAGED_CHUNK, shard, body);
+            }
+            return body != null;
         }
+
+        @Override
+        public int shard() {
+            return shard;
+        }
+
+        @Override
+        public Table table() {
+            return image.table;
+        }
+
+        @Override
+        public boolean isGone() {
+            return contents.staged(shard) != image;
+        }
+
+        @Override
+        public void logLocally(byte[] record, byte[] rest) {
+            copies.append(RecordType.STAGED_LOCAL, shard, record, rest);
+        }
+
+        /** It is asked for once this is the shard's copy. */
+        @Override
+        public void lacks(Ref key) {}
 
         @Override
         public void apply(byte[] run, int offset, int length) {
@@ -334,18 +424,18 @@ public final class LogStore implements Store, Closeable {
             copies.passOn();
             CopyState state = contents.commitStaged(shard, image, meta.clone());
             copies.append(RecordType.COMMIT, shard, Slice.of(meta));
-            return copies.add(shard, state);
+            return copies.add(shard, state, cold);
         }
 
         @Override
         public void abort() {
-            if (contents.staged(shard) == image) {
+            if (!isGone()) {
                 contents.setStaged(shard, null);
             }
         }
 
         private void checkPresent() {
-            if (contents.staged(shard) != image) {
+            if (isGone()) {
                 throw new IllegalStateException("this staged copy of shard " + shard + " has ended");
             }
         }

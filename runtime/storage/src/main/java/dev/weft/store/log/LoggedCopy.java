@@ -4,6 +4,8 @@ import dev.weft.model.Records;
 import dev.weft.model.Ref;
 import dev.weft.model.Stamp;
 import dev.weft.store.Store;
+import dev.weft.store.cold.ColdValues;
+import dev.weft.store.cold.Shelf;
 import dev.weft.store.delta.Edits;
 import dev.weft.store.delta.Slice;
 import dev.weft.store.table.Change;
@@ -11,11 +13,13 @@ import dev.weft.store.table.ChangeMaker;
 import dev.weft.store.table.Cursor;
 import dev.weft.store.table.GuestBlocks;
 import dev.weft.store.table.Table;
+import dev.weft.store.table.TableScan;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,11 +28,12 @@ import org.jspecify.annotations.Nullable;
  * <p>A record that it makes changes the table at once, and then waits among the <em>fresh</em> ones. Those go on to the tail, the log
  * and the other copies as one run, so a write pays for none of that. Whatever depends on their place in the log passes them on first.
  */
-final class LoggedCopy implements Store.Copy {
+final class LoggedCopy implements Store.Copy, Shelf {
     /** A record of this size is passed on alone and at once, and so is a run that has grown to it. */
     private static final int RUN_BYTES = 8 << 10;
 
     private final Copies copies;
+    private final ColdValues cold;
     private final ChangeMaker maker;
     private final int shard;
     private final CopyState state;
@@ -42,7 +47,8 @@ final class LoggedCopy implements Store.Copy {
 
     boolean isGone;
 
-    LoggedCopy(Copies copies, int shard, CopyState state) {
+    LoggedCopy(Copies copies, ColdValues cold, int shard, CopyState state) {
+        this.cold = cold;
         this.copies = copies;
         this.maker = copies.maker;
         this.shard = shard;
@@ -70,14 +76,91 @@ final class LoggedCopy implements Store.Copy {
     @Override
     public byte @Nullable [] read(Ref ref) {
         Cursor entry = maker.cursor;
-        return entry.seek(table(), ref) ? entry.copyOfValue() : null;
+        return !entry.seek(table(), ref) ? null : entry.isCold() ? cold.read(this, ref) : entry.copyOfValue();
     }
 
     @Override
     public @Nullable In view(Ref ref) {
         Cursor entry = maker.cursor;
         copies.lookahead.fetch();
-        return entry.seek(table(), ref) ? entry.viewOfValue() : null;
+        return !entry.seek(table(), ref) ? null : entry.isCold() ? new In(cold.read(this, ref)) : entry.viewOfValue();
+    }
+
+    @Override
+    public boolean isAtHand(Ref ref) {
+        Table table = table();
+        if (table.cold.count() == 0) {
+            return true;
+        }
+        Cursor entry = maker.cursor;
+        copies.lookahead.fetch();
+        return !entry.seek(table, ref) || !entry.isCold() || cold.isAtHand(entry.cold());
+    }
+
+    @Override
+    public boolean fetch(Iterable<Ref> refs, Runnable then) {
+        return cold.fetch(this, refs, true, then);
+    }
+
+    @Override
+    public boolean fetchToMend(Ref ref, Runnable then) {
+        return cold.fetch(this, List.of(ref), false, then);
+    }
+
+    @Override
+    public void fetchForCall(Ref ref, Runnable then) {
+        cold.fetchForCall(this, Objects.requireNonNull(table().cold.find(ref)), then);
+    }
+
+    @Override
+    public void mend(Ref ref, long version, byte[] value) {
+        checkPresent();
+        cold.mend(this, ref, version, value);
+    }
+
+    @Override
+    public int firstByte(Ref ref) {
+        Cursor entry = maker.cursor;
+        if (!entry.seek(table(), ref)) {
+            return -1;
+        }
+        int known = entry.firstByte();
+        if (known >= 0) {
+            return known;
+        }
+        byte[] value = cold.read(this, ref);
+        return value.length == 0 ? 0 : value[0] & 0xFF;
+    }
+
+    @Override
+    public int length(Ref ref) {
+        Cursor entry = maker.cursor;
+        return entry.seek(table(), ref) ? entry.length() : 0;
+    }
+
+    @Override
+    public long count(byte[] prefix) {
+        return table().count(prefix);
+    }
+
+    @Override
+    public int shard() {
+        return shard;
+    }
+
+    @Override
+    public boolean isGone() {
+        return isGone;
+    }
+
+    @Override
+    public void logLocally(byte[] record, byte[] rest) {
+        copies.append(RecordType.LOCAL, shard, record, rest);
+    }
+
+    @Override
+    public void lacks(Ref key) {
+        sender.lacks(key);
     }
 
     @Override
@@ -128,7 +211,8 @@ final class LoggedCopy implements Store.Copy {
         return table().guests;
     }
 
-    private Table table() {
+    @Override
+    public Table table() {
         return state.table();
     }
 
@@ -269,11 +353,22 @@ final class LoggedCopy implements Store.Copy {
     }
 
     @Override
-    public Store.Scan scan() {
-        Store.Scan scan = state.scan();
-        return (chunk, maxBytes) -> {
-            passOn();
-            return scan.next(chunk, maxBytes);
+    public Store.Scan scan(long knownUpTo) {
+        TableScan scan = new TableScan(
+                table(), this::stamp, new TableScan.Peer(knownUpTo, cold::isAtHand, key -> cold.read(this, key)));
+        return new Store.Scan() {
+            @Override
+            public boolean isReady(int maxBytes, Runnable then) {
+                var _ = table();
+                return cold.fetchAll(LoggedCopy.this, scan.missingFor(maxBytes), then);
+            }
+
+            @Override
+            public boolean next(Out chunk, int maxBytes) {
+                passOn();
+                var _ = table();
+                return scan.next(chunk, maxBytes);
+            }
         };
     }
 

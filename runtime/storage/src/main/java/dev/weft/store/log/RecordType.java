@@ -27,7 +27,10 @@ enum RecordType {
     STAGED_CHUNK,
     STAGED_CHANGE,
     /** The staged copy replaces the shard's. The body is its metadata. */
-    COMMIT;
+    COMMIT,
+    /** The body is a {@linkplain dev.weft.store.table.ColdPart local record} of the copy. */
+    LOCAL,
+    STAGED_LOCAL;
 
     private static final RecordType[] ALL = values();
 

@@ -1,6 +1,7 @@
 package dev.weft.store.log;
 
 import dev.weft.store.Store;
+import dev.weft.store.cold.ColdFile;
 import dev.weft.store.delta.Slice;
 import dev.weft.store.disk.Disk;
 import dev.weft.store.table.Pages;
@@ -12,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +48,9 @@ final class Recovery {
     long floor;
 
     Store.@Nullable Damage damage;
+
+    /** See {@link ColdFile#list}. */
+    SortedMap<Integer, Long> coldFiles = new TreeMap<>();
 
     private final Disk disk;
     private final List<Replay> replays = Replay.lanes(contents.pages);
@@ -101,6 +107,7 @@ final class Recovery {
             found.damage = damage;
         }
         found.settle();
+        found.coldFiles = ColdFile.list(disk);
         return found;
     }
 

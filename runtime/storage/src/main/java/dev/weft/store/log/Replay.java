@@ -2,6 +2,7 @@ package dev.weft.store.log;
 
 import dev.weft.store.Store;
 import dev.weft.store.delta.Slice;
+import dev.weft.store.table.Change;
 import dev.weft.store.table.OldFormats;
 import dev.weft.store.table.Pages;
 import dev.weft.store.table.TableBuilder;
@@ -144,6 +145,15 @@ final class Replay {
                     behind.add(shard);
                 }
             }
+            case LOCAL -> {
+                if (copy != null) {
+                    Change.apply(copy.table(), body.array(), body.offset(), false);
+                } else if (snapshots.containsKey(shard)) {
+                    snapshots.get(shard).applyLocal(body);
+                } else {
+                    behind.add(shard);
+                }
+            }
             case SNAPSHOT -> {
                 dropSnapshot(shard);
                 snapshots.put(shard, new TableBuilder(contents.pages, position, isOld));
@@ -167,7 +177,7 @@ final class Replay {
                 }
             }
             case STAGE -> contents.setStaged(shard, new TableBuilder(contents.pages, position, isOld));
-            case STAGED_CHUNK, STAGED_CHANGE, COMMIT -> staged(type, shard, body, isOld);
+            case STAGED_CHUNK, STAGED_CHANGE, STAGED_LOCAL, COMMIT -> staged(type, shard, body, isOld);
         }
     }
 
@@ -181,6 +191,8 @@ final class Replay {
             image.install(body);
         } else if (type == RecordType.STAGED_CHANGE) {
             image.apply(body, isOld);
+        } else if (type == RecordType.STAGED_LOCAL) {
+            image.applyLocal(body);
         } else {
             follow(shard, contents.commitStaged(shard, image, body.toBytes()));
         }

@@ -1,11 +1,14 @@
 package dev.weft.store.log;
 
 import dev.weft.store.Store;
+import dev.weft.store.cold.ColdFile;
 import dev.weft.store.delta.Slice;
 import dev.weft.store.disk.Disk;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.Out;
 import java.io.IOException;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Writes what could be read from a damaged log as a new one, and only then sets the old files aside. After a crash
@@ -33,6 +36,12 @@ final class Salvage {
     static void rewrite(Disk disk, Recovery found, LogStore.Sizes sizes) throws IOException {
         long[] old = Segment.list(disk);
         new Salvage(disk, found, sizes).writeContents();
+        // The lost part of the log may have pointed into these.
+        Set<Integer> unknown = new TreeSet<>(ColdFile.list(disk).keySet());
+        unknown.removeAll(found.contents.coldFiles());
+        for (int file : unknown) {
+            disk.rename(ColdFile.name(file), "damaged-" + found.nextSegment + "-" + ColdFile.name(file));
+        }
         for (long number : old) {
             setAside(disk, number, found);
         }

@@ -129,6 +129,11 @@ public final class MemoryBudget {
         return (int) Math.max(100.0 * used.heap / size.heap, 100.0 * used.offHeap / size.offHeap);
     }
 
+    /** The size of the smaller of its two parts. */
+    public long leastSize() {
+        return size().least();
+    }
+
     /** What may be added before that much of the budget is used. Past that it is negative. */
     public Amount roomBelow(int percent) {
         Amount size = size();

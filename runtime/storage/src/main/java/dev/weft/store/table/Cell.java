@@ -20,7 +20,7 @@ import java.util.Objects;
  *
  * <pre>
  * cell  = version:i64 hash:i32 shape:i32 restOfKey mask word*
- * shape = from the lowest bit: the pattern's number (8), the length of the rest of the key (12), and the value's length (12)
+ * shape = from the lowest bit: the pattern's number (8), the length of the rest of the key (9), the {@link Heat} (3), and the value's length (12)
  * mask  = a bit for each word of the value, set if the word follows
  * </pre>
  *
@@ -34,13 +34,15 @@ final class Cell {
     static final int MAX_ENTRY = 4008;
 
     static final int MAX_BYTES = 4096;
+    static final int MAX_KEY = 511;
 
     static final int HASH = 8;
     static final int SHAPE = 12;
     static final int KEY = 16;
     private static final int KEY_SHIFT = 8;
     private static final int LENGTH_SHIFT = 20;
-    private static final int LENGTH_MASK = 0xFFF;
+    private static final int HEAT_SHIFT = 17;
+    private static final int HEAT_BITS = Heat.MOST << HEAT_SHIFT;
 
     /** Its raw address. */
     private long place;
@@ -51,8 +53,8 @@ final class Cell {
 
     private int valueLength;
 
-    static int shape(Pattern pattern, int restOfKey, int valueLength) {
-        return pattern.number() | restOfKey << KEY_SHIFT | valueLength << LENGTH_SHIFT;
+    static int shape(Pattern pattern, int restOfKey, int heat, int valueLength) {
+        return pattern.number() | restOfKey << KEY_SHIFT | heat << HEAT_SHIFT | valueLength << LENGTH_SHIFT;
     }
 
     static int maskBytes(int valueLength) {
@@ -72,7 +74,7 @@ final class Cell {
     int view(long at) {
         int shape = (int) get32(null, at + SHAPE);
         int length = shape >>> LENGTH_SHIFT;
-        int maskAt = KEY + ((shape >>> KEY_SHIFT) & LENGTH_MASK);
+        int maskAt = KEY + ((shape >>> KEY_SHIFT) & MAX_KEY);
         place = at;
         valueLength = length;
         mask = maskAt;
@@ -80,8 +82,45 @@ final class Cell {
         return shape & 0xFF;
     }
 
+    /** The same for a {@link Stub}, which it shows as a cell with no value. */
+    int viewStub(long at) {
+        place = at;
+        valueLength = 0;
+        mask = KEY + Stub.restOfKey(shape());
+        words = 0;
+        return shape() & 0xFF;
+    }
+
+    int shape() {
+        return (int) get32(null, place + SHAPE);
+    }
+
+    /** The raw address at which its key ends. */
+    long afterKey() {
+        return place + mask;
+    }
+
+    int heat() {
+        return (shape() & HEAT_BITS) >>> HEAT_SHIFT;
+    }
+
+    void setHeat(int heat) {
+        RawBytes.put32(null, place + SHAPE, (shape() & ~HEAT_BITS) | heat << HEAT_SHIFT);
+    }
+
+    /** A hot cell is not written, so reading it leaves its line clean. */
+    void use() {
+        if ((get32(null, place + SHAPE) & HEAT_BITS) != HEAT_BITS) {
+            setHeat(Heat.afterUse(heat()));
+        }
+    }
+
     long version() {
         return get64(null, place);
+    }
+
+    void setVersion(long version) {
+        put64(null, place, version);
     }
 
     int valueLength() {

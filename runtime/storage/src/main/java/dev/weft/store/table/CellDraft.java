@@ -41,14 +41,14 @@ final class CellDraft {
         return bytes;
     }
 
-    /** Gives it that value and version. */
-    void pack(Pattern pattern, long version, byte[] value, int at, int length) {
+    /** Gives it that version, heat and value. */
+    void pack(Pattern pattern, long version, int heat, byte[] value, int at, int length) {
         int next = mask + Cell.maskBytes(length);
         fullSize = Cell.fullSize(next, length);
         byte[] cell = withRoom(fullSize);
         byte[] common = pattern.value();
         Bytes.setI64(cell, 0, version);
-        Bytes.setI32(cell, Cell.SHAPE, Cell.shape(pattern, mask - Cell.KEY, length));
+        Bytes.setI32(cell, Cell.SHAPE, Cell.shape(pattern, mask - Cell.KEY, heat, length));
         long from = FIRST_BYTE + Objects.checkFromIndexSize(at, length, value.length);
         Objects.checkIndex(length, common.length + 1);
         int whole = length >>> 3;

@@ -4,6 +4,8 @@ import dev.weft.jdk.RawBytes;
 import dev.weft.store.delta.Rope;
 import dev.weft.store.delta.Slice;
 import dev.weft.store.memory.MemoryBudget;
+import dev.weft.wire.Bytes;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Holds one table's entries, each at an <em>address</em>: its size class above its index in that class.
  *
  * <p>A small entry is a {@link Cell} in its class's {@link Slab}. A large one is on the heap, in a class of its own.
- * The last entry of a class moves into any hole, so memory follows the live data.
+ * A cold one is a {@link Stub}, in classes apart from the cells'. The last entry of a class moves into any hole, so memory follows the live data.
  */
 final class CellHeap {
 
@@ -20,6 +22,14 @@ final class CellHeap {
     private static final int INDEX_MASK = (1 << INDEX_BITS) - 1;
     private static final int GRAIN = 16;
     private static final int LARGE = 63;
+
+    /** One more than the highest class. */
+    static final int KINDS = LARGE + 1;
+
+    /** Their classes are the last below {@link #LARGE}. */
+    private static final int[] STUB_SIZES = {32, 40, 48, 56, 64, 72, 80, 96, 128, 192, 256, 512, 2048, Stub.MAX_BYTES};
+
+    private static final int FIRST_STUB = LARGE - STUB_SIZES.length;
 
     /** About what the objects of a large entry take, without its key and value. */
     private static final int LARGE_OVERHEAD = 160;
@@ -41,6 +51,7 @@ final class CellHeap {
             }
             CLASSES[grains] = (byte) kind;
         }
+        System.arraycopy(STUB_SIZES, 0, SIZES, FIRST_STUB, STUB_SIZES.length);
     }
 
     /** An entry that is too large for a cell, or that came while the pages were {@linkplain Pages#isCrowded crowded}. */
@@ -56,11 +67,13 @@ final class CellHeap {
     }
 
     final Patterns patterns;
+    final Patterns stubPatterns;
 
     private final Pages pages;
     private final Mover mover;
     private final @Nullable Slab[] slabs = new Slab[LARGE];
     private final List<Large> large = new ArrayList<>();
+    private final IntArrayList largeHeat = new IntArrayList(0);
 
     private long heapBytes;
 
@@ -73,6 +86,7 @@ final class CellHeap {
     CellHeap(Pages pages, Mover mover) {
         this.pages = pages;
         this.patterns = pages.patterns;
+        this.stubPatterns = pages.stubPatterns;
         this.mover = mover;
     }
 
@@ -92,6 +106,28 @@ final class CellHeap {
 
     static boolean isLarge(int address) {
         return address >>> INDEX_BITS == LARGE;
+    }
+
+    static boolean isCell(int address) {
+        return address >>> INDEX_BITS < FIRST_STUB;
+    }
+
+    static boolean isCold(int address) {
+        return !isCell(address) && !isLarge(address);
+    }
+
+    /** How many entries that class has. */
+    int count(int kind) {
+        Slab slab = kind == LARGE ? null : slabs[kind];
+        return kind == LARGE ? large.size() : slab == null ? 0 : slab.size();
+    }
+
+    int largeHeat(int address) {
+        return largeHeat.getInt(address & INDEX_MASK);
+    }
+
+    void setLargeHeat(int address, int heat) {
+        largeHeat.set(address & INDEX_MASK, heat);
     }
 
     Large large(int address) {
@@ -139,7 +175,7 @@ final class CellHeap {
 
     /** Gives an address, which the caller must fill. A cell that has changed before gets room to grow. */
     int makeRoom(int size, int fullSize, boolean hasChanged) {
-        int address = newCell(hasChanged ? Math.min(roomy(size), fullSize) : size);
+        int address = push(classOf(hasChanged ? Math.min(roomy(size), fullSize) : size));
         countSpared(spared(address, fullSize));
         return address;
     }
@@ -173,9 +209,23 @@ final class CellHeap {
         countInHeap(entry.bytes() - large.set(address & INDEX_MASK, entry).bytes());
     }
 
-    int add(Large entry) {
+    /** Returns its address. */
+    int addStub(int hash, ColdEntry entry) {
+        byte[] key = entry.key().bytes();
+        Patterns.Pattern pattern = stubPatterns.find(key, 0, key.length, Bytes.NONE, 0, 0);
+        int kind = FIRST_STUB;
+        while (SIZES[kind] < Stub.size(pattern, key.length)) {
+            kind++;
+        }
+        int address = push(kind);
+        Stub.write(place(address), hash, pattern, entry);
+        return address;
+    }
+
+    int add(Large entry, int heat) {
         int address = address(LARGE, large.size());
         large.add(entry);
+        largeHeat.add(heat);
         countInHeap(entry.bytes());
         return address;
     }
@@ -186,8 +236,10 @@ final class CellHeap {
         if (isLarge(address)) {
             countInHeap(-large.get(index).bytes());
             Large last = large.removeLast();
+            int heat = largeHeat.popInt();
             if (index < large.size()) {
                 large.set(index, last);
+                largeHeat.set(index, heat);
                 mover.moved(Table.hash(last.key.array(), 0, last.key.length()), address(LARGE, large.size()), address);
             }
             return;
@@ -208,6 +260,7 @@ final class CellHeap {
         sparedBytes = 0;
         tellSpared();
         large.clear();
+        largeHeat.clear();
         for (Slab slab : slabs) {
             if (slab != null) {
                 slab.clear();
@@ -215,8 +268,7 @@ final class CellHeap {
         }
     }
 
-    private int newCell(int size) {
-        int kind = classOf(size);
+    private int push(int kind) {
         Slab slab = slabs[kind];
         if (slab == null) {
             slab = new Slab(pages, SIZES[kind]);
@@ -230,7 +282,7 @@ final class CellHeap {
         return slabs[address >>> INDEX_BITS];
     }
 
-    private static int address(int kind, int index) {
+    static int address(int kind, int index) {
         if (index > INDEX_MASK) {
             throw new OutOfMemoryError("a shard has over " + INDEX_MASK + " objects of about one size");
         }

@@ -53,6 +53,12 @@ public final class Change {
     /** It has no key, and the rest is a change of an {@linkplain OldFormats older format}. Only a guest from before an upgrade is stored so. */
     static final int OLDER = 9;
 
+    /** A {@linkplain ColdPart local record}. The entry's value is now in a file, and the rest says where. */
+    static final int COOL = 14;
+
+    /** A local record too. The rest is the value of an entry that was cold. */
+    static final int WARM = 15;
+
     static final int KEY_LENGTH = Records.CHANGE + Integer.BYTES;
 
     /** Where the rest starts if there is no key. */
@@ -184,9 +190,13 @@ public final class Change {
         if ((kind == EDIT || kind == PATCH) && !(found && cursor.version() == after)) {
             return false;
         }
+        if ((kind == COOL || kind == WARM) && !(found && cursor.version() == stamp)) {
+            return false;
+        }
         switch (kind) {
+            case COOL -> cursor.cool(ColdEntry.readRest(new Ref(key.toBytes()), stamp, rest));
             case DELETE -> set(cursor, found, stamp, key, null, keep);
-            case PUT -> set(cursor, found, stamp, key, Slice.next(rest, rest.remaining()), keep);
+            case PUT, WARM -> set(cursor, found, stamp, key, Slice.next(rest, rest.remaining()), keep);
             case EDIT -> cursor.edit(stamp, run, rest.position(), rest.position() + rest.remaining());
             case PATCH -> cursor.patch(stamp, rest);
             default -> throw unknownKind();

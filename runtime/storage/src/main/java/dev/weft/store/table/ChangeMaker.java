@@ -70,7 +70,7 @@ public final class ChangeMaker {
     /** Sets the value, or with null deletes it. The record is the difference from the last value, if that is shorter. */
     public byte[] write(Table table, int shard, long stamp, long after, long round, Ref ref, byte @Nullable [] value) {
         boolean found = cursor.seek(table, ref);
-        if (!found || value == null) {
+        if (!found || value == null || cursor.isCold()) {
             return whole(found, shard, stamp, after, round, ref, value);
         }
         Rope large = cursor.large();

@@ -10,12 +10,16 @@ import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One key's place in a {@link Table}. After a seek it is good for reading, and then for one change, which gives the entry a version.
  * A change that throws has changed nothing. A small entry is read and edited where it lies, so none of this allocates.
+ *
+ * <p>A {@linkplain ColdPart cold} entry has a key and a version, and takes any change. Its value is not here to be read.
  */
 @SuppressWarnings("NullAway.Init") // a seek sets them
 public final class Cursor implements Delta.Follower {
@@ -82,6 +86,13 @@ public final class Cursor implements Delta.Follower {
         return found;
     }
 
+    /** Gives the visitor each entry with that hash. */
+    void forEach(Table in, int itsHash, Consumer<Cursor> visitor) {
+        for (boolean more = first(in, itsHash); more; more = next()) {
+            visitor.accept(this);
+        }
+    }
+
     /** Goes to an entry that a walk through the table has met. It is good only for reading. */
     Cursor at(Table in, int itsAddress) {
         table = in;
@@ -116,7 +127,10 @@ public final class Cursor implements Delta.Follower {
     }
 
     private void view(CellHeap cells, int small) {
-        pattern = cells.patterns.get(cell.view(cells.place(small)));
+        long place = cells.place(small);
+        pattern = CellHeap.isCell(small)
+                ? cells.patterns.get(cell.view(place))
+                : cells.stubPatterns.get(cell.viewStub(place));
     }
 
     // What follows needs an entry to have been found.
@@ -130,6 +144,89 @@ public final class Cursor implements Delta.Follower {
         return hash;
     }
 
+    public boolean isCold() {
+        return CellHeap.isCold(address);
+    }
+
+    /** Of a cold entry: what must be read for its value. */
+    public ColdEntry cold() {
+        PutOffChanges changes = table.cold.changesAt(location());
+        return changes != null
+                ? changes.base()
+                : new ColdEntry(new Ref(copyOfKey()), version(), location(), coldLength(), summary());
+    }
+
+    long location() {
+        return Stub.location(cell.afterKey());
+    }
+
+    int coldLength() {
+        return Stub.length(cell.afterKey());
+    }
+
+    /** Of a cold entry, it leaves out the changes that are put off. */
+    int summary() {
+        return isCold() ? Stub.summary(cell.shape()) : Summary.of(pieces());
+    }
+
+    /** The value's first byte, or 0 if it has none. It is -1 if only the disk can tell. */
+    public int firstByte() {
+        if (isCold()) {
+            return table.cold.changesAt(location()) == null ? Summary.firstByte(summary()) : -1;
+        }
+        Rope large = large();
+        return valueLength() == 0 ? 0 : (large == null ? unpacked() : large.head(1))[0] & 0xFF;
+    }
+
+    /** Of a cold entry, it leaves out the changes that are put off. */
+    public int length() {
+        return isCold() ? coldLength() : valueLength();
+    }
+
+    int swapLastRead(int tick) {
+        int last = Stub.lastRead(cell.afterKey());
+        Stub.setLastRead(cell.afterKey(), tick);
+        return last;
+    }
+
+    /** Of a warm entry, as are the next two. */
+    int heat() {
+        return CellHeap.isLarge(address) ? table.cells.largeHeat(address) : cell.heat();
+    }
+
+    /** Takes one degree. False if there was none. */
+    boolean age() {
+        int heat = heat();
+        if (heat > 0 && CellHeap.isLarge(address)) {
+            table.cells.setLargeHeat(address, heat - 1);
+        } else if (heat > 0) {
+            cell.setHeat(heat - 1);
+        }
+        return heat > 0;
+    }
+
+    private void use() {
+        if (CellHeap.isCell(address)) {
+            cell.use();
+        } else if (CellHeap.isLarge(address)) {
+            table.cells.setLargeHeat(address, Heat.afterUse(heat()));
+        } else {
+            throw new IllegalStateException("the value of " + new Ref(copyOfKey()) + " is not in memory");
+        }
+    }
+
+    /** They are valid until the cursor moves. */
+    private List<Slice> pieces() {
+        Rope large = large();
+        return large != null ? large.pieces() : List.of(new Slice(unpacked(), 0, valueLength()));
+    }
+
+    /** The value, in pieces that never change. This is no use of it. */
+    List<Slice> keptPieces() {
+        return large() != null ? pieces() : List.of(Slice.of(Arrays.copyOf(unpacked(), valueLength())));
+    }
+
+    /** It is 0 for a cold entry. */
     int valueLength() {
         return CellHeap.isLarge(address) ? largeEntry().value().length() : cell.valueLength();
     }
@@ -171,6 +268,7 @@ public final class Cursor implements Delta.Follower {
     }
 
     public byte[] copyOfValue() {
+        use();
         return CellHeap.isLarge(address)
                 ? largeEntry().value().head(valueLength())
                 : Arrays.copyOf(unpacked(), cell.valueLength());
@@ -178,18 +276,18 @@ public final class Cursor implements Delta.Follower {
 
     /** Valid until the cursor moves. */
     public In viewOfValue() {
+        use();
         return CellHeap.isLarge(address) ? new In(copyOfValue()) : view.reset(unpacked(), 0, cell.valueLength());
     }
 
     /** Applies the {@link Edits} in that range of a record. */
     void edit(long version, byte[] record, int from, int to) {
-        writes(version);
-        if (CellHeap.isLarge(address)) {
-            byte[] whole = copyOfValue();
-            Edits.apply(record, from, to, whole);
-            put(version, whole, 0, whole.length, true);
+        if (!CellHeap.isCell(address)) {
+            editOther(version, record, from, to);
             return;
         }
+        writes(version);
+        cell.use();
         int size = cell.sizeAfter(record, from, to);
         if (size > CellHeap.room(address)) {
             int larger = table.cells.makeRoom(size, cell.fullSize(), true);
@@ -199,8 +297,28 @@ public final class Cursor implements Delta.Follower {
         cell.edit(pattern, version, record, from, to);
     }
 
+    private void editOther(long version, byte[] record, int from, int to) {
+        if (isCold()) {
+            putOff(version, Change.EDIT, new Slice(record, from, to - from));
+        } else {
+            byte[] whole = copyOfValue();
+            Edits.apply(record, from, to, whole);
+            put(version, whole, 0, whole.length, true);
+        }
+    }
+
+    private void putOff(long version, int kind, Slice change) {
+        writes(version);
+        table.cold.putOff(cold(), kind, change);
+        cell.setVersion(version);
+    }
+
     /** Applies a {@link dev.weft.store.delta.Patch}. */
     void patch(long version, In patch) {
+        if (isCold()) {
+            putOff(version, Change.PATCH, Slice.next(patch, patch.remaining()));
+            return;
+        }
         int length = patch.count();
         if (CellHeap.isLarge(address)) {
             put(version, largeEntry().value().patched(patch, length));
@@ -226,18 +344,25 @@ public final class Cursor implements Delta.Follower {
 
     /** With {@code keep}, a large value is not copied, so it must never change. */
     void put(long version, byte[] next, int at, int length, boolean keep) {
+        if (isCold()) {
+            Slice key = Slice.of(copyOfKey());
+            takeOut();
+            insert(version, key, Heat.BROUGHT_BACK, next, at, length, keep);
+            return;
+        }
         writes(version);
+        use();
         if (!getsACell(length)) {
             put(version, rope(next, at, length, keep));
         } else if (CellHeap.isLarge(address)) {
             Slice key = largeEntry().key();
             table.count(0, length - valueLength());
-            moveTo(addCell(version, key.array(), 0, key.length(), next, at, length), 0);
+            moveTo(addCell(version, key, heat(), next, at, length), 0);
         } else {
             int fullBefore = cell.fullSize();
             table.count(0, length - cell.valueLength());
             cell.lendKey(newCell);
-            newCell.pack(pattern, version, next, at, length);
+            newCell.pack(pattern, version, cell.heat(), next, at, length);
             if (!table.cells.replace(address, fullBefore, newCell)) {
                 moveTo(table.cells.add(newCell, true), fullBefore);
             }
@@ -246,6 +371,7 @@ public final class Cursor implements Delta.Follower {
 
     private void put(long version, Rope next) {
         writes(version);
+        use();
         if (getsACell(next.length())) {
             put(version, next.head(next.length()), 0, next.length(), false);
             return;
@@ -254,26 +380,61 @@ public final class Cursor implements Delta.Follower {
         if (CellHeap.isLarge(address)) {
             table.cells.replace(address, new CellHeap.Large(largeEntry().key(), next, version));
         } else {
-            moveTo(table.cells.add(new CellHeap.Large(Slice.of(copyOfKey()), next, version)), cell.fullSize());
+            moveTo(table.cells.add(new CellHeap.Large(Slice.of(copyOfKey()), next, version), heat()), cell.fullSize());
         }
     }
 
     void remove() {
-        table.changes++;
-        table.count(-1, -keyLength() - valueLength());
-        bucket.remove(slot);
-        table.cells.free(address, cell.fullSize());
+        draft.truncate(0);
+        table.classes.remove(hash, appendKey(draft).array(), 0, keyLength());
+        takeOut();
     }
 
     /** As {@link #put}, for the key that a seek has just not found. */
     void create(long version, Slice key, byte[] first, int at, int length, boolean keep) {
+        insert(version, key, Heat.NEW, first, at, length, keep);
+        table.classes.add(hash, key.array(), key.offset(), key.length());
+    }
+
+    /** The same, for a cold entry. */
+    void createCold(ColdEntry entry) {
+        insertStub(entry);
+        table.classes.add(hash, entry.key().bytes(), 0, entry.key().bytes().length);
+    }
+
+    /** Has a stub stand for the entry, whose present value that is. */
+    void cool(ColdEntry entry) {
+        takeOut();
+        insertStub(entry);
+    }
+
+    /** Leaves the key among its class's. */
+    private void takeOut() {
+        table.changes++;
+        if (isCold()) {
+            table.cold.count(-1, location(), keyLength(), coldLength());
+        }
+        table.count(-1, -keyLength() - (isCold() ? Stub.COUNTED_BYTES : valueLength()));
+        bucket.remove(slot);
+        table.cells.free(address, cell.fullSize());
+    }
+
+    private void insert(long version, Slice key, int heat, byte[] first, int at, int length, boolean keep) {
         writes(version);
-        boolean isSmall = length <= Cell.MAX_ENTRY - key.length() && !table.cells.areCrowded();
-        int made = isSmall
-                ? addCell(version, key.array(), key.offset(), key.length(), first, at, length)
-                : table.cells.add(new CellHeap.Large(Slice.of(key.toBytes()), rope(first, at, length, keep), version));
+        int made = fitsACell(key.length(), length) && !table.cells.areCrowded()
+                ? addCell(version, key, heat, first, at, length)
+                : table.cells.add(
+                        new CellHeap.Large(Slice.of(key.toBytes()), rope(first, at, length, keep), version), heat);
         table.count(1, key.length() + length);
         table.add(hash, made);
+    }
+
+    private void insertStub(ColdEntry entry) {
+        writes(entry.version());
+        int keyLength = entry.key().bytes().length;
+        table.add(hash, table.cells.addStub(hash, entry));
+        table.count(1, keyLength + Stub.COUNTED_BYTES);
+        table.cold.count(1, entry.location(), keyLength, entry.length());
     }
 
     private void writes(long version) {
@@ -281,10 +442,10 @@ public final class Cursor implements Delta.Follower {
         bucket.recency.wrote(hash, version);
     }
 
-    private int addCell(long version, byte[] key, int keyAt, int keyLength, byte[] first, int at, int length) {
-        pattern = table.cells.patterns.find(key, keyAt, keyLength, first, at, length);
-        newCell.begin(hash, pattern, key, keyAt, keyLength);
-        newCell.pack(pattern, version, first, at, length);
+    private int addCell(long version, Slice key, int heat, byte[] first, int at, int length) {
+        pattern = table.cells.patterns.find(key.array(), key.offset(), key.length(), first, at, length);
+        newCell.begin(hash, pattern, key.array(), key.offset(), key.length());
+        newCell.pack(pattern, version, heat, first, at, length);
         return table.cells.add(newCell, false);
     }
 
@@ -294,7 +455,11 @@ public final class Cursor implements Delta.Follower {
     }
 
     private boolean getsACell(int length) {
-        return length <= Cell.MAX_ENTRY - keyLength() && !(CellHeap.isLarge(address) && table.cells.areCrowded());
+        return fitsACell(keyLength(), length) && !(CellHeap.isLarge(address) && table.cells.areCrowded());
+    }
+
+    private static boolean fitsACell(int keyLength, int valueLength) {
+        return keyLength <= Cell.MAX_KEY && valueLength <= Cell.MAX_ENTRY - keyLength;
     }
 
     private static Rope rope(byte[] bytes, int at, int length, boolean keep) {

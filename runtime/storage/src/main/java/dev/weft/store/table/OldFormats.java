@@ -104,6 +104,7 @@ public final class OldFormats {
 
     /** False, with nothing changed, if it was made against another value. */
     static boolean applyToKey(Table table, int hash, In change, boolean keep) {
+        table.cold.warmNow(hash);
         Cursor cursor = table.cursor;
         Slice key = Slice.read(change);
         int kind = change.u8();

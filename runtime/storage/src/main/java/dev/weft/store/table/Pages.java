@@ -19,6 +19,9 @@ public final class Pages {
     /** One for all the tables, so that it stays in the processor's cache. */
     final Patterns patterns = new Patterns();
 
+    /** Those of the stubs, which have no values. A restart may meet a class's stubs first, and they must not spoil its cells' pattern. */
+    final Patterns stubPatterns = new Patterns();
+
     /** The memory lasts for as long as these do. */
     @SuppressWarnings("ModifiedButNotUsed")
     private final List<ByteBuffer> blocks = new ArrayList<>();

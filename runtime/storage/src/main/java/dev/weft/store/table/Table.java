@@ -1,12 +1,12 @@
 package dev.weft.store.table;
 
 import dev.weft.model.Ref;
-import dev.weft.store.delta.Rope;
-import dev.weft.store.delta.Slice;
 import dev.weft.wire.Out;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -30,6 +30,10 @@ public final class Table {
 
     /** They are no keys, but are changed, scanned and rebuilt together with the keys. */
     public final GuestBlocks guests;
+
+    public final ColdPart cold = new ColdPart(this);
+
+    final KeysByClass classes = new KeysByClass();
 
     private Bucket[] directory = {new Bucket(0)};
     private int depth;
@@ -58,6 +62,7 @@ public final class Table {
         return size;
     }
 
+    /** About what its keys and its warm values take. */
     public long bytes() {
         return bytes;
     }
@@ -94,36 +99,46 @@ public final class Table {
         return refs(prefix, 0, 1);
     }
 
-    /** Those whose hashes lie in one of that many equal ranges. */
+    /** No fewer than the keys with that prefix, and no more than those of its class if it names one. */
+    public long count(byte[] prefix) {
+        return KeysByClass.namesAClass(prefix) ? classes.count(prefix) : size;
+    }
+
+    /** Those whose hashes lie in one of that many equal ranges. If the prefix names a class, no other class adds to the cost. */
     public List<Ref> refs(byte[] prefix, int part, int parts) {
         Out key = new Out();
-        return refs(part, parts, entry -> {
+        Predicate<Cursor> hasPrefix = entry -> {
             key.truncate(0);
             return entry.appendKey(key).size() >= prefix.length
                     && Arrays.equals(key.array(), 0, prefix.length, prefix, 0, prefix.length);
-        });
-    }
-
-    /** Of those, the ones whose values' last four bytes are not all zero. No large value is copied. */
-    public List<Ref> refsWithTrailer(int part, int parts) {
-        return refs(part, parts, entry -> endsInNonZero(pieces(entry)));
-    }
-
-    private static List<Slice> pieces(Cursor entry) {
-        Rope large = entry.large();
-        return large != null ? large.pieces() : List.of(new Slice(entry.unpacked(), 0, entry.valueLength()));
-    }
-
-    private static boolean endsInNonZero(List<Slice> pieces) {
-        int left = Integer.BYTES;
-        for (Slice piece : pieces.reversed()) {
-            for (int at = piece.length() - 1; at >= 0; at--) {
-                if (left-- == 0 || piece.array()[piece.offset() + at] != 0) {
-                    return left >= 0;
-                }
+        };
+        if (!KeysByClass.namesAClass(prefix)) {
+            return refs(part, parts, hasPrefix);
+        }
+        List<Ref> refs = new ArrayList<>();
+        Consumer<Cursor> lister = entry -> {
+            if (hasPrefix.test(entry)) {
+                refs.add(new Ref(key.toBytes()));
+            }
+        };
+        Cursor reader = new Cursor();
+        IntList hashes = classes.between(prefix, HASHES * part / parts, HASHES * (part + 1) / parts);
+        for (int i = 0; i < hashes.size(); i++) {
+            if (i == 0 || hashes.getInt(i) != hashes.getInt(i - 1)) {
+                reader.forEach(this, hashes.getInt(i), lister);
             }
         }
-        return false;
+        return refs;
+    }
+
+    /** The part of {@link #refs} that has the key. */
+    public static int part(Ref key, int parts) {
+        return (int) (((place(key) + 1) * parts - 1) / HASHES);
+    }
+
+    /** Of all keys in that part, the ones whose values' last four bytes are not all zero. No large value is copied, and no cold one read. */
+    public List<Ref> refsWithTrailer(int part, int parts) {
+        return refs(part, parts, entry -> Summary.hasTrailer(entry.summary()));
     }
 
     private List<Ref> refs(int part, int parts, Predicate<Cursor> keeps) {
@@ -191,7 +206,7 @@ public final class Table {
             Arrays.fill(directory, first, first + width / 2, halves[0]);
             Arrays.fill(directory, first + width / 2, first + width, halves[1]);
             buckets++;
-            cells.countInHeap(Bucket.FULL_BYTES);
+            cells.countInHeap(Bucket.FULL_BYTES + KeysByClass.BYTES_FOR_A_BUCKET);
         }
     }
 
@@ -200,6 +215,8 @@ public final class Table {
         changes++;
         cells.clear();
         guests.clear();
+        cold.clear();
+        classes.clear();
         directory = new Bucket[] {new Bucket(0)};
         depth = 0;
         buckets = 1;

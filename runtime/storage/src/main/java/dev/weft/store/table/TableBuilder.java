@@ -108,6 +108,13 @@ public final class TableBuilder {
         }
     }
 
+    /** Applies a {@linkplain ColdPart local record} of the copy that a snapshot is of. It takes no stamp. */
+    public void applyLocal(Slice record) {
+        if (started) {
+            place(record.array(), record.offset(), false);
+        }
+    }
+
     private void place(byte[] run, int at, boolean keep) {
         if (Change.hasKey(run, at)) {
             long hash = Integer.toUnsignedLong(Change.hashOfKey(run, at));
@@ -145,14 +152,21 @@ public final class TableBuilder {
         // Taking the source's shape first saves moving each entry through a series of splits.
         table.splitTo((int) filled, depth);
         for (In in = section.in(); in.remaining() > 0; ) {
-            if (!isOfOldFormat && in.u8() != TableScan.VALUE) {
+            int kind = isOfOldFormat ? TableScan.VALUE : in.u8();
+            if (kind != TableScan.VALUE && kind != TableScan.COLD) {
                 throw new IllegalArgumentException("malformed chunk: an entry's kind is unknown");
             }
             long version = isOfOldFormat ? Table.OLD_VERSION : in.i64();
             Slice key = Slice.read(in);
             int hash = Table.hash(key.array(), key.offset(), key.length());
             boolean found = table.cursor.seek(table, hash, key.array(), key.offset(), key.length());
-            Change.set(table.cursor, found, version, key, Slice.read(in), keep);
+            if (kind == TableScan.VALUE) {
+                Change.set(table.cursor, found, version, key, Slice.read(in), keep);
+            } else if (found) {
+                throw new IllegalArgumentException("malformed chunk: it has a key twice");
+            } else {
+                table.cold.load(table.cursor, version, key, in);
+            }
         }
         filled = to;
     }

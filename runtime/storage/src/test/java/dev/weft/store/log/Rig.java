@@ -142,6 +142,14 @@ public final class Rig implements ThreadlessLoop {
         }
     }
 
+    /** Settles so many times, so that work which goes on by timers gets far. */
+    void settle(int times) {
+        for (int i = 0; i < times; i++) {
+            now += 100_000_000;
+            settle();
+        }
+    }
+
     /** One commit and what follows it, while no timer fires. */
     void commitOnce() {
         store.sync();
@@ -149,6 +157,18 @@ public final class Rig implements ThreadlessLoop {
             for (int due = queue.size(); due > 0; due--) {
                 now += 10_000_000;
                 queue.remove().run();
+            }
+        }
+    }
+
+    /** Fires the timers so many times, and runs all but the log's writer, as when only that hangs. */
+    void runWithoutTheLog(int times) {
+        for (int i = 0; i < times; i++) {
+            now += 100_000_000;
+            tasks.addAll(timers);
+            timers.clear();
+            while (!tasks.isEmpty() || !janitor.isEmpty()) {
+                (tasks.isEmpty() ? janitor : tasks).remove().run();
             }
         }
     }

@@ -166,7 +166,7 @@ public class TableTest {
                         Ref.of("T".repeat(typeLength), "k".repeat(keyLength)).bytes();
                 Patterns.Pattern pattern = patterns.find(key, 0, key.length, key, 0, 0);
                 draft.begin(0, pattern, key, 0, key.length);
-                draft.pack(pattern, 1, key, 0, 0);
+                draft.pack(pattern, 1, 0, key, 0, 0);
                 draft.copyTo(place);
                 cell.view(place);
                 for (int before : new int[] {0, 11}) {

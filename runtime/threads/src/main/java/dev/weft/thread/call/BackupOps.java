@@ -64,7 +64,7 @@ public final class BackupOps {
         operations.onShard(IS_EMPTY, (route, _) -> Reply.of(isEmpty(route.shard)));
         operations.onShard(CUT, (route, _) -> exports.cut(route.segment.id.origin()));
         operations.onShard(RESUME, (route, _) -> exports.resume(route.segment.id.origin()));
-        operations.onWholeShard(EXPORT, (route, _) -> exports.page(route.segment, route.shard));
+        operations.onColdShard(EXPORT, route -> exports.page(route.segment, route.shard));
         operations.onWholeShard(
                 IMPORT,
                 (route, page) ->
@@ -109,7 +109,7 @@ public final class BackupOps {
                 var _ = wakeUps.keep(shard, ref);
             } else if (ref.equals(FencingTokens.MARK)) {
                 tokens.restore(shard, added);
-            } else if (local.shards().read(shard, ref) == null) {
+            } else if (local.shards().length(shard, ref) == 0) {
                 if (TransactionKeys.isId(ref)) {
                     var _ = decisions.raiseFlag(shard); // it is before the ID in the same log
                 }

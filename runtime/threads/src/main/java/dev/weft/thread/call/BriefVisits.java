@@ -99,7 +99,9 @@ public final class BriefVisits {
         ResidentObject resident = residents.get(shard, ref);
         if (!isOpen(ref, shard)
                 || !isFree(resident)
-                || (resident != null && resident.stateLength() > MOST_STATE_BYTES)) {
+                || (resident != null
+                        ? resident.stateLength() > MOST_STATE_BYTES
+                        : !local.shards().isAtHand(shard, ref))) {
             return null;
         }
         byte[] state = resident != null ? resident.state() : residents.stored(ref, shard, MOST_STATE_BYTES);
@@ -200,7 +202,8 @@ public final class BriefVisits {
                     && Arrays.equals(resident.state(), visit.state);
         }
         return local.shards().written(visit.shard) == visit.readAt
-                || Arrays.equals(residents.stored(visit.ref, visit.shard, MOST_STATE_BYTES), visit.state);
+                || (local.shards().isAtHand(visit.shard, visit.ref)
+                        && Arrays.equals(residents.stored(visit.ref, visit.shard, MOST_STATE_BYTES), visit.state));
     }
 
     /** The frames in the object go on with it, and the next call on a hot or large one is spared the load. */

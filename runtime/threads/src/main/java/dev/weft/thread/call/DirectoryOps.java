@@ -95,8 +95,7 @@ public final class DirectoryOps {
             ResidentObject resident = residents.get(shard, ref);
             if (resident == null || resident.holder() != segment || resident.exists()) {
                 ref.write(out);
-                In stored = local.shards().view(shard, ref);
-                out.bool(stored != null && Intent.isNext(stored));
+                out.bool(Intent.beginsWith(local.shards().firstByte(shard, ref)));
             }
         }
         return Reply.done(out.toBytes());

@@ -1,14 +1,17 @@
 package dev.weft.thread.call;
 
+import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.causality.SaveTracker;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.message.TagTable;
+import dev.weft.thread.resident.ColdReads;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.transaction.KeptMonitors;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -109,6 +112,27 @@ public final class Operations {
                 written = local.shards().written(route.shard);
             }
             return saveTracker.awaitSavedAtHome(route.segment, route.shard, written) ? reply : ELSEWHERE;
+        });
+    }
+
+    /** As {@link #onWholeShard}, for a handler that gives null while it waits for a state that is on disk. */
+    void onColdShard(Op op, Function<Route, @Nullable Reply> handler) {
+        on(op, (route, _) -> {
+            long until = local.loop.nanoTime() + Limits.SEARCH_NANOS;
+            Reply[] reply = {ELSEWHERE};
+            long[] written = {0};
+            route.segment.await(() -> {
+                Reply answer = mayServe(route) ? handler.apply(route) : ELSEWHERE;
+                if (answer == null) {
+                    return ColdReads.waitOrFail(local, route.segment, route.shard, until);
+                }
+                reply[0] = answer;
+                written[0] = answer.kind() == Reply.Kind.DONE ? local.shards().written(route.shard) : 0;
+                return true;
+            });
+            return written[0] == 0 || saveTracker.awaitSavedAtHome(route.segment, route.shard, written[0])
+                    ? reply[0]
+                    : ELSEWHERE;
         });
     }
 

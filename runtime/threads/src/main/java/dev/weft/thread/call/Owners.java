@@ -76,6 +76,9 @@ public final class Owners {
         if (awaitsRestore(route)) {
             return Restoration.UNDER_WAY;
         }
+        if (local.serves(route.shard) && !local.shards().isAtHand(route.shard, route.ref)) {
+            return "its state is on disk, and no copy of that could be read in time";
+        }
         boolean shardIsKept = local.view().hasUnclaimedLoans(route.shard)
                 && !local.view().stuck().isEmpty();
         return shardIsKept || isLockedByStuck.test(route.ref)
@@ -137,6 +140,10 @@ public final class Owners {
             return unlessUseless(borrower);
         }
         boolean closed = local.view().hasUnclaimedLoans(route.shard) || isLockedByStuck.test(route.ref);
+        if (!closed && !local.shards().isAtHand(route.shard, route.ref)) {
+            local.shards().fetchForCall(route.shard, route.ref, route.segment::wake);
+            return 0;
+        }
         ResidentObject opened = closed ? null : residents.open(route.ref, route.shard);
         if (opened != null) {
             opened.knowMonitorName(name);

@@ -6,7 +6,6 @@ import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import org.jspecify.annotations.Nullable;
 
 /**
  * How far a scan of one shard has got. It travels with each page, so no node remembers a scan, and the next primary can go on with it. The shard's keys
@@ -43,16 +42,28 @@ public final class ScanCursor {
     /** Lists the next share, unless keys of the last are left. Under the lock. */
     void fill(Shards shards, int shard, byte[] prefix) {
         if (shares == 0) {
-            shares = Math.toIntExact(shards.size(shard) / KEYS_OF_A_SHARE + 1);
+            shares = Math.toIntExact(shards.count(shard, prefix) / KEYS_OF_A_SHARE + 1);
         }
         if (keys.isEmpty() && nextShare < shares) {
             keys.addAll(shards.refs(shard, prefix, nextShare++, shares));
         }
     }
 
-    @Nullable
+    /** In the order in which they are taken. */
+    Iterable<Ref> listed() {
+        return keys;
+    }
+
+    boolean hasListed() {
+        return !keys.isEmpty();
+    }
+
+    Ref next() {
+        return keys.element();
+    }
+
     Ref take() {
-        return keys.poll();
+        return keys.remove();
     }
 
     void putBack(Ref key) {

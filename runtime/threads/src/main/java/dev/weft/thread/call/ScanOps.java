@@ -12,11 +12,14 @@ import dev.weft.thread.change.StoredValue;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.migration.Migration;
+import dev.weft.thread.resident.ColdReads;
 import dev.weft.thread.transaction.Decisions;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,28 +109,40 @@ public final class ScanOps {
             return Reply.done(reply.raw(results.array(), 0, results.size()).toBytes());
         }
 
-        /** The viewer's code may tell the outside what it sees, so that must be saved first. */
-        private void readSaved(Runnable read) {
+        /** The viewer's code may tell the outside what it sees, so that must be saved first. The read gives false to wait for the disk. */
+        private void readSaved(BooleanSupplier read) {
             long[] written = {0};
+            long until = local.loop.nanoTime() + Limits.SEARCH_NANOS;
             route.segment.await(() -> {
                 hasMoved |= !local.serves(route.shard)
                         || (term != 0 && term != local.shards().term(route.shard));
                 if (!hasMoved) {
                     term = local.shards().term(route.shard);
                     written[0] = local.shards().written(route.shard);
-                    read.run();
+                    return read.getAsBoolean() || ColdReads.waitOrFail(local, route.segment, route.shard, until);
                 }
                 return true;
             });
             hasMoved = hasMoved || !saveTracker.awaitSavedAtHome(route.segment, route.shard, written[0]);
         }
 
-        private void readSome() {
+        private boolean readSome() {
             cursor.fill(local.shards(), route.shard, Ref.prefix(route.ref.type()));
-            int bytes = 0;
-            for (Ref ref; bytes < PAGE_BYTES && (ref = cursor.take()) != null; ) {
-                bytes += read(ref);
+            for (int bytes = 0; bytes < PAGE_BYTES && cursor.hasListed(); ) {
+                if (!local.shards().isAtHand(route.shard, cursor.next())) {
+                    return bytes > 0 || local.shards().fetch(route.shard, cursor.listed(), route.segment::wake);
+                }
+                bytes += read(cursor.take());
             }
+            return true;
+        }
+
+        private boolean readAgain(Ref ref) {
+            boolean isAtHand = local.shards().fetch(route.shard, List.of(ref), route.segment::wake);
+            if (isAtHand) {
+                var _ = read(ref);
+            }
+            return isAtHand;
         }
 
         /** Puts the object last among those found, unless it has been deleted. Returns its size. */
@@ -160,7 +175,7 @@ public final class ScanOps {
             Decision decision = Intent.read(object.state).decision();
             boolean hasCommitted = decisions.hasCommitted(route.segment, decision);
             int others = found.size();
-            readSaved(() -> read(object.ref));
+            readSaved(() -> readAgain(object.ref));
             byte[] now = !hasMoved && found.size() > others ? found.removeLast().state : null;
             if (now == null || !Intent.isOne(now)) {
                 return now;

@@ -87,6 +87,11 @@ public final class Intent {
         return stored.length > Integer.BYTES && stored[0] == FIRST_BYTE;
     }
 
+    /** Whether an object's stored value with that first byte is an intent. */
+    public static boolean beginsWith(int firstByte) {
+        return firstByte == (FIRST_BYTE & 0xFF);
+    }
+
     /** Whether the stored value that is about to be read is an intent. It reads nothing. */
     public static boolean isNext(In value) {
         return value.remaining() > 2 * Integer.BYTES && value.array()[value.position()] == FIRST_BYTE;

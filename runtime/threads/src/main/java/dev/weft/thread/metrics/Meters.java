@@ -13,6 +13,7 @@ import dev.weft.latency.CallTimes;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
 import dev.weft.placement.Lag;
+import dev.weft.store.Store;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Tail;
@@ -272,7 +273,16 @@ public final class Meters {
             case HEAP_LIMIT -> jvm.maxMemory();
             case MEMORY_USED ->
                 local.hasShards() ? local.shards().room().budget().percentUsed() : 0;
+            case COLD_STATES -> cold().values();
+            case COLD_BYTES -> cold().fileBytes();
+            case COLD_READS -> cold().reads();
+            case COLD_BLOCKING_READS -> cold().blockingReads();
+            case COLD_DAMAGED_FILES -> cold().damagedFiles();
             case OFF_HEAP -> local.hasShards() ? local.shards().offHeapBytes() : 0;
         };
+    }
+
+    private Store.ColdUse cold() {
+        return local.hasShards() ? local.shards().coldUse() : Store.ColdUse.NONE;
     }
 }

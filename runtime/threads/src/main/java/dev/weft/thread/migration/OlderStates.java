@@ -9,7 +9,6 @@ import dev.weft.thread.resident.ShardWriter;
 import dev.weft.thread.resident.StoredKeys;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.wire.Bytes;
-import dev.weft.wire.In;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -64,8 +63,8 @@ public final class OlderStates {
     }
 
     boolean has(int shard, Ref ref) {
-        In stored = local.shards().view(shard, ref);
-        return stored != null && stored.u8() < format && StoredKeys.isObject(ref);
+        int first = local.shards().firstByte(shard, ref);
+        return first >= 0 && first < format && StoredKeys.isObject(ref);
     }
 
     /** Null if the object has none. */

@@ -12,12 +12,14 @@ import dev.weft.thread.state.ThreadSegment;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Iterator;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,23 +34,43 @@ import org.jspecify.annotations.Nullable;
  * The reader sends RESUME only once every node has answered CUT. If no stamp has moved in between, then at that moment
  * every shard stood at its cut. Holding back only makes that likely, and ends by itself. Every shard was open then, so each
  * write that another had followed was applied in its own shard.
+ *
+ * <p>A shard is read in parts, and its cold values stay on disk. So a cut holds only one part's keys, and the old values of the objects
+ * that have been written before their turn.
  */
 public final class BackupExports {
     private static final long HOLD_NANOS = 1_000 * Limits.MILLI;
     private static final int PAGE_BYTES = 256 * 1024;
+    private static final int KEYS_OF_A_PART = 1024;
 
     /** One shard as it was at a stamp. */
     private static final class Cut {
         final long stamp;
 
-        /** What each object written since then had; null if it did not exist. */
-        final Map<Ref, byte @Nullable []> replaced = new HashMap<>();
+        final int parts;
 
+        /** The parts below this have been listed. */
+        int nextPart;
+
+        /** Of the part that is being read. */
+        final SequencedSet<Ref> unread = new LinkedHashSet<>();
+
+        /** By part: what each object had that has been written since, and is yet to be read. */
+        final Int2ObjectMap<Map<Ref, byte[]>> replaced = new Int2ObjectOpenHashMap<>();
+
+        boolean isWritten;
+
+        /** Why a value was replaced without being kept. */
         @Nullable
-        Iterator<Ref> unread;
+        String failure;
 
-        Cut(long stamp) {
+        Cut(long stamp, long keys) {
             this.stamp = stamp;
+            this.parts = Math.toIntExact(keys / KEYS_OF_A_PART + 1);
+        }
+
+        Map<Ref, byte[]> replacedIn(int part) {
+            return replaced.computeIfAbsent(part, _ -> new LinkedHashMap<>());
         }
     }
 
@@ -74,18 +96,38 @@ public final class BackupExports {
         if (!exports.isEmpty()) {
             for (Export export : exports.values()) {
                 Cut cut = export.cuts.get(shard);
-                if (cut != null && !cut.replaced.containsKey(ref)) {
-                    cut.replaced.put(ref, local.shards().read(shard, ref));
+                if (cut != null) {
+                    keepValue(cut, shard, ref);
                 }
             }
         }
+    }
+
+    private void keepValue(Cut cut, int shard, Ref ref) {
+        cut.isWritten = true;
+        int part = Shards.part(ref, cut.parts);
+        if ((part >= cut.nextPart || cut.unread.contains(ref)) && isAsAtCut(cut, shard, ref)) {
+            try {
+                cut.replacedIn(part)
+                        .put(ref, Objects.requireNonNull(local.shards().read(shard, ref)));
+            } catch (UncheckedIOException e) {
+                cut.failure = e.getMessage();
+            }
+        }
+    }
+
+    private boolean isAsAtCut(Cut cut, int shard, Ref ref) {
+        long version = local.shards().version(shard, ref);
+        return version != 0 && version <= cut.stamp;
     }
 
     public Reply cut(long reader) {
         Export export = new Export();
         for (int shard = 0; shard < local.view().shards().count(); shard++) {
             if (local.serves(shard)) {
-                export.cuts.put(shard, new Cut(local.shards().written(shard)));
+                export.cuts.put(
+                        shard,
+                        new Cut(local.shards().written(shard), local.shards().size(shard)));
             }
         }
         exports.put(reader, export);
@@ -113,7 +155,7 @@ public final class BackupExports {
         for (int shard : export.cuts.keySet()) {
             if (local.serves(shard)) {
                 Cut cut = export.cuts.get(shard);
-                boolean stands = cut.replaced.isEmpty()
+                boolean stands = !cut.isWritten
                         && Stamp.term(cut.stamp) == local.shards().term(shard);
                 out.varint(shard).varint(stands ? cut.stamp : local.shards().written(shard));
             }
@@ -121,33 +163,49 @@ public final class BackupExports {
         return Reply.done(out.toBytes());
     }
 
-    /** Refs and states; an empty page is the last. */
-    public Reply page(ThreadSegment segment, int shard) {
+    /** Refs and states; an empty page is the last. Null if the thread is to ask again when it is woken. */
+    public @Nullable Reply page(ThreadSegment segment, int shard) {
         Shards shards = local.shards();
         Export export = exports.get(segment.id.origin());
         Cut cut = export == null ? null : export.cuts.get(shard);
         if (export == null || cut == null || Stamp.term(cut.stamp) != shards.term(shard)) {
             return Reply.of(Reply.Kind.FAILED, "shard " + shard + " moved while it was being read");
         }
-        if (cut.unread == null) {
-            List<Ref> refs = new ArrayList<>(shards.refs(shard, Reply.EMPTY));
-            refs.removeIf(cut.replaced::containsKey);
-            refs.addAll(cut.replaced.keySet());
-            refs.removeIf(StoredKeys::isOfTheShard);
-            cut.unread = refs.iterator();
+        if (cut.failure != null) {
+            return Reply.of(Reply.Kind.FAILED, cut.failure);
         }
-        Out page = new Out();
-        while (page.size() < PAGE_BYTES && cut.unread.hasNext()) {
-            Ref ref = cut.unread.next();
-            byte[] stored = cut.replaced.containsKey(ref) ? cut.replaced.get(ref) : shards.read(shard, ref);
-            if (stored != null) {
-                new SavedState(ref, StoredValue.state(new In(stored))).write(page);
-            }
+        while (cut.unread.isEmpty() && cut.nextPart < cut.parts) {
+            listNextPart(cut, shard);
         }
-        if (page.size() == 0) {
+        if (cut.unread.isEmpty()) {
             export.cuts.remove(shard);
+            return Reply.DONE;
         }
-        return Reply.done(page.toBytes());
+        Map<Ref, byte[]> replaced = cut.replacedIn(cut.nextPart - 1);
+        Out page = new Out();
+        while (page.size() < PAGE_BYTES && !cut.unread.isEmpty()) {
+            Ref ref = cut.unread.getFirst();
+            byte[] kept = replaced.remove(ref);
+            if (kept == null && !shards.isAtHand(shard, ref)) {
+                // With a page to send, this only reads ahead.
+                var _ = shards.fetch(shard, cut.unread, page.size() == 0 ? segment::wake : () -> {});
+                break;
+            }
+            cut.unread.removeFirst();
+            In stored = kept != null ? new In(kept) : Objects.requireNonNull(shards.view(shard, ref));
+            new SavedState(ref, StoredValue.state(stored)).write(page);
+        }
+        return page.size() == 0 ? null : Reply.done(page.toBytes());
+    }
+
+    private void listNextPart(Cut cut, int shard) {
+        int part = cut.nextPart++;
+        cut.replaced.remove(part - 1);
+        local.shards().refs(shard, Reply.EMPTY, part, cut.parts).stream()
+                .filter(ref -> isAsAtCut(cut, shard, ref))
+                .forEach(cut.unread::add);
+        cut.unread.addAll(cut.replacedIn(part).keySet());
+        cut.unread.removeIf(StoredKeys::isOfTheShard);
     }
 
     public void viewChanged() {

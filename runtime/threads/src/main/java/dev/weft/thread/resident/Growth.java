@@ -70,7 +70,8 @@ public final class Growth {
     }
 
     private static RefusedError refusal(String what, String node) {
-        return new RefusedError(what + ", because the memory of " + node
-                + " is full. Delete objects, add nodes, or give the nodes more memory.");
+        return new RefusedError(
+                what + ", because the memory of " + node
+                        + " is full, and it can move no more to its disk. Delete objects, add nodes, or give the nodes more memory or disk.");
     }
 }

@@ -1,0 +1,195 @@
+package dev.weft.replication;
+
+import static dev.weft.replication.Timeline.MILLI;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weft.model.Ref;
+import dev.weft.store.disk.MemoryDisk;
+import dev.weft.store.memory.MemoryBudget;
+import java.io.IOException;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Three copies of a shard whose values are on their disks. */
+class ColdCopiesTest {
+    private static final int KEYS = 1_000;
+    private static final int VALUE_BYTES = 1_000;
+
+    private final Cluster cluster = new Cluster(1, 3, 3, 1);
+    private final Random random = new Random(1);
+
+    @BeforeEach
+    void fill() {
+        cluster.settleAndCheck();
+        cluster.writing = false;
+        cluster.keepWarmAtMost(0);
+        IntStream.range(0, KEYS).forEach(key -> write(key, VALUE_BYTES));
+        awaitCold();
+    }
+
+    private static Ref ref(int key) {
+        return Ref.of("T", "cold " + key);
+    }
+
+    private void write(int key, int length) {
+        byte[] value = new byte[length];
+        random.nextBytes(value);
+        FakeNode primary = cluster.primary(0);
+        primary.run(() -> cluster.ledgers.getFirst().write(primary, ref(key), value));
+        cluster.time.run(MILLI);
+    }
+
+    private void awaitCold() {
+        cluster.await(
+                "cold values",
+                () -> cluster.nodes.stream()
+                        .allMatch(node -> node.store.copy(0) != null
+                                && node.store.coldUse().values() >= KEYS
+                                && node.store.coldUse().values()
+                                        == node.store.copy(0).size()));
+        cluster.time.run(2_000 * MILLI);
+    }
+
+    private static List<String> coldFiles(MemoryDisk disk) {
+        return disk.list().stream().filter(name -> name.startsWith("cold-")).toList();
+    }
+
+    private void restart(int index, MemoryDisk disk) {
+        cluster.crash(index, 0);
+        cluster.restart(index, disk);
+    }
+
+    /** It reads every value, and so blocks. */
+    private void checkEachCopy() {
+        cluster.settleAndCheck();
+        cluster.writing = false;
+        for (FakeNode node : cluster.nodes) {
+            for (int key = 0; key < KEYS; key++) {
+                assertThat(node.store.copy(0).read(ref(key)))
+                        .isEqualTo(cluster.primary(0).shards.read(0, ref(key)));
+            }
+        }
+    }
+
+    private long blockingReads() {
+        return cluster.nodes.stream()
+                .mapToLong(node -> node.store.coldUse().blockingReads())
+                .sum();
+    }
+
+    private long bulkBytes() {
+        return cluster.nodes.stream().mapToLong(node -> node.bulkBytes).sum();
+    }
+
+    @Test
+    void anEmptyDiskIsFilledWithoutBlockingOrWarmingAnything() {
+        cluster.ledgers.getFirst().waived = true; // it would read each value as the shard opens
+        restart(0, new MemoryDisk());
+        cluster.await("repair", cluster::whole);
+        awaitCold();
+        assertThat(blockingReads()).isZero();
+        checkEachCopy();
+    }
+
+    @Test
+    void anOldDiskIsSentOnlyTheValuesThatItLacks() {
+        MemoryDisk old = cluster.nodes.getFirst().disk.copy();
+        for (int i = 0; i < 30; i++) {
+            write(0, 50_000); // no tail reaches back past these
+        }
+        write(0, VALUE_BYTES);
+        awaitCold();
+        long before = bulkBytes() - cluster.nodes.getFirst().bulkBytes;
+        restart(0, old);
+        cluster.await("repair", cluster::whole);
+        assertThat(bulkBytes() - before).isBetween(KEYS * 10L, KEYS * VALUE_BYTES / 10L);
+        checkEachCopy();
+    }
+
+    @Test
+    void aPrimaryThatHasDivergedInAColdValueIsSentThemAll() {
+        FakeNode primary = cluster.primary(0);
+        int index = cluster.nodes.indexOf(primary);
+        cluster.nodes.forEach(node -> primary.stallLinks(node.self(), 60_000 * MILLI));
+        write(0, VALUE_BYTES);
+        cluster.time.run(1_000 * MILLI);
+        long before = bulkBytes() - primary.bulkBytes;
+        restart(index, primary.disk);
+        cluster.await("repair", cluster::whole);
+        assertThat(bulkBytes() - before).isGreaterThan((long) KEYS * VALUE_BYTES);
+        checkEachCopy();
+    }
+
+    @Test
+    void copiesThatAreAllDamagedMendEachOther() throws IOException {
+        for (int index = 0; index < 3; index++) {
+            MemoryDisk disk = cluster.nodes.get(index).disk;
+            cluster.crash(index, 0);
+            for (String name : coldFiles(disk)) {
+                byte[] bytes = disk.read(name);
+                String text = new String(bytes, java.nio.charset.StandardCharsets.ISO_8859_1);
+                // Each key is damaged on two nodes.
+                for (int at = text.indexOf("cold "); at >= 0; at = text.indexOf("cold ", at + 1)) {
+                    bytes[at + 100] ^= (byte) (text.charAt(at + 5) % 3 == index ? 0 : 1);
+                }
+                disk.put(name, bytes);
+            }
+        }
+        cluster.ledgers.getFirst().waived = true; // it would read each value as the shard opens
+        cluster.restartTheDead();
+        cluster.time.run(50_000 * MILLI);
+        assertThat(cluster.nodes).allMatch(node -> node.store.coldUse().damagedFiles() == 0);
+        checkEachCopy();
+    }
+
+    @Test
+    void aBackupThatHasLostItsFilesTakesEditsAndGetsEveryValueBack() throws IOException {
+        FakeNode backup = cluster.voters(0).stream()
+                .filter(node -> !node.equals(cluster.primary(0)))
+                .findFirst()
+                .orElseThrow();
+        int index = cluster.nodes.indexOf(backup);
+        for (String name : coldFiles(backup.disk)) {
+            backup.disk.delete(name);
+        }
+        backup.disk.syncFolder();
+        restart(index, backup.disk);
+        assertThat(cluster.nodes.get(index).store.coldUse().damagedFiles()).isPositive();
+        cluster.await("repair", cluster::whole);
+        IntStream.range(0, 50).forEach(key -> write(key, VALUE_BYTES + 1));
+        IntStream.range(0, 50).forEach(key -> write(key, VALUE_BYTES + 1));
+        cluster.await("mending", () -> cluster.nodes.get(index).store.coldUse().damagedFiles() == 0);
+        checkEachCopy();
+    }
+
+    @Test
+    void aCallGetsItsValueFromABackupWhileTheDiskHangs() {
+        FakeNode primary = cluster.primary(0);
+        cluster.await("an empty cache", () -> !primary.shards.isAtHand(0, ref(5)));
+        primary.stallDisk(5_000 * MILLI);
+        primary.run(() -> primary.shards.fetchForCall(0, ref(5), () -> {}));
+        cluster.time.run(1_000 * MILLI);
+        assertThat(primary.shards.isAtHand(0, ref(5))).isTrue();
+    }
+
+    @Test
+    void writersWaitForABackupThatIsMakingRoom() {
+        cluster.keepWarmAtMost(Long.MAX_VALUE);
+        FakeNode primary = cluster.primary(0);
+        FakeNode small = cluster.nodes.get((cluster.nodes.indexOf(primary) + 1) % 3);
+        small.store.limitMemory(8 << 20, 8 << 20);
+        for (int key = KEYS; key < KEYS + 2_500; key++) {
+            cluster.await("room", () -> !primary.shards.congested(0));
+            Ref ref = ref(key);
+            primary.run(() -> cluster.ledgers.getFirst().write(primary, ref, new byte[5_000]));
+            if (key % 20 == 0) {
+                primary.run(() -> primary.shards.hurry(0));
+                cluster.await("the backup", () -> small.store.copy(0).stamp() == primary.shards.written(0));
+                assertThat(small.store.budget().percentUsed()).isLessThan(MemoryBudget.WRITES_PERCENT);
+            }
+        }
+    }
+}

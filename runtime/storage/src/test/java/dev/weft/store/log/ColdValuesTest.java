@@ -1,0 +1,361 @@
+package dev.weft.store.log;
+
+import static dev.weft.store.log.Rig.bytes;
+import static dev.weft.store.log.Rig.ref;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weft.model.Ref;
+import dev.weft.store.Store;
+import dev.weft.store.delta.Edits;
+import dev.weft.store.disk.MemoryDisk;
+import dev.weft.wire.Out;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** One store whose values go cold. */
+class ColdValuesTest {
+    private static final int KEYS = 60;
+
+    private Random random = new Random(1);
+    private Rig rig = start(new MemoryDisk());
+    private Store.Copy copy = rig.store.create(0);
+    private Map<Ref, byte[]> values = new HashMap<>();
+
+    private static Rig start(MemoryDisk disk) {
+        try {
+            Rig rig = new Rig(disk);
+            rig.store.keepWarmAtMost(0);
+            return rig;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void restart() {
+        rig.disk.powerCut(random);
+        rig = start(rig.disk);
+        assertThat(rig.store.damage()).isNull();
+        copy = rig.store.copy(0);
+    }
+
+    private void put(int key, int length) {
+        values.put(ref(key), bytes(random, length));
+        var _ = copy.write(ref(key), values.get(ref(key)).clone(), 0, 0);
+    }
+
+    private void fillAndCool(int keys, int length) {
+        IntStream.range(0, keys).forEach(key -> put(key, length));
+        for (int i = 0; i < 5_000 && rig.store.coldUse().values() < keys; i++) {
+            rig.settle(1);
+        }
+        assertThat(rig.store.coldUse().values()).isEqualTo(keys);
+        rig.settle();
+    }
+
+    private void checkAll() {
+        assertThat(copy.refs(Ref.prefix("T"))).containsExactlyInAnyOrderElementsOf(values.keySet());
+        values.forEach((ref, value) -> {
+            assertThat(Arrays.equals(copy.read(ref), value)).as("%s", ref).isTrue();
+            assertThat(copy.firstByte(ref)).isEqualTo(value[0] & 0xFF);
+        });
+    }
+
+    private List<String> coldFiles() {
+        return rig.disk.list().stream().filter(name -> name.startsWith("cold-")).toList();
+    }
+
+    private void changeOne() {
+        int key = random.nextInt(KEYS);
+        Ref ref = ref(key);
+        byte[] old = values.get(ref);
+        int kind = old == null ? 0 : random.nextInt(6);
+        if (kind == 0) {
+            put(key, 1 + random.nextInt(random.nextInt(10) == 0 ? 6_000 : 200));
+        } else if (kind == 1) {
+            values.remove(ref);
+            var _ = copy.write(ref, null, 0, 0);
+        } else if (kind < 4) {
+            Edits edits = new Edits();
+            edits.set(random.nextInt(Math.min(old.length, 100)), random.nextInt(), 1);
+            values.put(ref, old.clone());
+            edits.applyTo(values.get(ref));
+            var _ = copy.edit(ref, edits, 0);
+        } else {
+            values.put(ref, Arrays.copyOf(old, 1 + random.nextInt(old.length + 50)));
+            var _ = copy.patch(ref, Rig.patch(old, values.get(ref)), 0);
+        }
+    }
+
+    static LongStream seeds() {
+        return LongStream.range(0, Long.getLong("cold.seeds", 60));
+    }
+
+    /** The cuts fall among batches, snapshots, reads and the emptying of files, and some while the disk fails or is full. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aPowerCutKeepsAPrefixWithAllThatWasDurable(long seed) {
+        random = new Random(seed);
+        rig.settle();
+        long wentCold = 0;
+        for (int life = 0; life < 8; life++) {
+            Map<Long, Map<Ref, byte[]>> byStamp = new HashMap<>(Map.of(copy.stamp(), Map.copyOf(values)));
+            Map<Long, Long> positions = new HashMap<>(Map.of(copy.stamp(), 0L));
+            int busyOneIn = 1 + random.nextInt(30);
+            for (int steps = random.nextInt(6_000); steps > 0; steps--) {
+                rig.step(random);
+                if (random.nextInt(busyOneIn) == 0) {
+                    changeOne();
+                    byStamp.put(copy.stamp(), Map.copyOf(values));
+                    positions.put(copy.stamp(), rig.store.appended());
+                }
+                switch (random.nextInt(1_000)) {
+                    case 0 -> rig.disk.failing(true);
+                    case 1 -> rig.disk.full(true);
+                    case 2, 3, 4, 5, 6, 7, 8, 9 -> heal();
+                    case 10 -> checkAll();
+                    default -> {}
+                }
+            }
+            long durable = rig.store.durable();
+            wentCold += rig.store.coldUse().values();
+            heal();
+            restart();
+            positions.forEach((stamp, position) ->
+                    assertThat(position > durable || stamp <= copy.stamp()).isTrue());
+            values = new HashMap<>(byStamp.get(copy.stamp()));
+            checkAll();
+            assertThat(rig.store.coldUse().damagedFiles()).isZero();
+        }
+        assertThat(wentCold).isPositive();
+    }
+
+    private void heal() {
+        rig.disk.failing(false);
+        rig.disk.full(false);
+    }
+
+    @Test
+    void noChangeAndNoQuestionAboutAKeyNeedsTheDisk() {
+        fillAndCool(KEYS, 100);
+        copy.refs(Ref.prefix("T")).forEach(ref -> {
+            assertThat(copy.length(ref)).isEqualTo(100);
+            assertThat(copy.firstByte(ref)).isEqualTo(values.get(ref)[0] & 0xFF);
+        });
+        IntStream.range(0, 200).forEach(_ -> changeOne());
+        rig.settle(50);
+        assertThat(rig.store.coldUse().blockingReads()).isZero();
+        checkAll();
+    }
+
+    @Test
+    void aRestartLeavesColdWhatWasCold() {
+        fillAndCool(400, 1_000);
+        rig.settle(5);
+        long inMemory = copy.bytes();
+        assertThat(inMemory).isLessThan(400 * 30);
+        restart();
+        assertThat(copy.bytes()).isEqualTo(inMemory);
+        assertThat(rig.store.coldUse().reads() + rig.store.coldUse().blockingReads())
+                .isZero();
+        checkAll();
+    }
+
+    @Test
+    void aValueTurnsWarmOnlyWhenCallsHaveItReadTwice() {
+        fillAndCool(KEYS, 100);
+        rig.store.keepWarmAtMost(Long.MAX_VALUE);
+        for (int pass = 0; pass < 3; pass++) {
+            awaitNotAtHand(ref(1));
+            assertThat(copy.fetch(List.of(ref(1), ref(2)), () -> {})).isFalse();
+            rig.commitOnce();
+            assertThat(copy.read(ref(1))).isEqualTo(values.get(ref(1)));
+            assertThat(copy.read(ref(2))).isEqualTo(values.get(ref(2)));
+        }
+        for (int pass = 0; pass < 2; pass++) {
+            assertThat(rig.store.coldUse().values()).isEqualTo(KEYS);
+            awaitNotAtHand(ref(1));
+            copy.fetchForCall(ref(1), () -> {});
+            rig.commitOnce();
+        }
+        assertThat(rig.store.coldUse().values()).isEqualTo(KEYS - 1);
+        assertThat(rig.store.coldUse().blockingReads()).isZero();
+    }
+
+    private void awaitNotAtHand(Ref ref) {
+        for (int i = 0; i < 1_000 && copy.isAtHand(ref); i++) {
+            rig.settle(1);
+        }
+    }
+
+    @Test
+    void whatIsUsedOutlastsWhatIsWrittenOnce() {
+        rig.store.keepWarmAtMost(10_000);
+        IntStream.range(0, 10).forEach(key -> put(key, 100));
+        for (int key = 10; key < 1_000; key++) {
+            put(key, 100);
+            var _ = copy.read(ref(key % 10));
+            var _ = copy.read(ref((key + 5) % 10));
+            rig.settle(1);
+        }
+        assertThat(rig.store.coldUse().values()).isGreaterThan(800);
+        assertThat(rig.store.coldUse().blockingReads()).isZero();
+    }
+
+    @Test
+    void theRuntimesOwnKeysStayInMemory() {
+        var _ = copy.write(Ref.of("weft.wake-up", "a"), bytes(random, 100), 0, 0);
+        var _ = copy.write(Ref.of("weft.Order", "a"), bytes(random, 100), 0, 0);
+        rig.settle(50);
+        assertThat(rig.store.coldUse().values()).isOne();
+        assertThat(copy.bytes()).isGreaterThan(100);
+    }
+
+    @Test
+    void theFilesFollowTheLiveValues() {
+        fillAndCool(600, 500);
+        for (int key = 0; key < 600; key++) {
+            if (key % 6 != 0) {
+                values.remove(ref(key));
+                var _ = copy.write(ref(key), null, 0, 0);
+            }
+        }
+        rig.settle(600);
+        assertThat(rig.store.coldUse().fileBytes()).isLessThan(100 * 530 * 3 / 2 + (4 << 10));
+        restart();
+        checkAll();
+        rig.store.drop(0);
+        rig.settle(50);
+        assertThat(coldFiles()).isEmpty();
+    }
+
+    @Test
+    void aFileOutlastsWhatTheLogOnDiskPointsInto() {
+        fillAndCool(KEYS, 100);
+        rig.settle(5);
+        values.keySet().forEach(ref -> copy.write(ref, null, 0, 0));
+        rig.runWithoutTheLog(20);
+        restart();
+        checkAll();
+    }
+
+    @Test
+    void aDiskThatIsNearlyFullIsLeftToTheLog() {
+        rig.disk.capacity(300_000);
+        IntStream.range(0, 200).forEach(key -> put(key, 500));
+        rig.settle(200);
+        assertThat(coldFiles()).isEmpty();
+        assertThat(rig.store.failure()).isNull();
+        assertThat(rig.store.isMakingRoom()).isFalse();
+        heal();
+        rig.settle(500);
+        assertThat(rig.store.coldUse().values()).isEqualTo(200);
+        checkAll();
+    }
+
+    @Test
+    void anyDamagedByteIsNoticed() throws IOException {
+        fillAndCool(1, 30);
+        String name = coldFiles().getFirst();
+        byte[] whole = rig.disk.read(name);
+        restart();
+        for (int at = 0; at < whole.length; at++) {
+            byte[] damaged = whole.clone();
+            damaged[at] ^= 1;
+            rig.disk.put(name, damaged);
+            assertThatThrownBy(() -> copy.read(ref(0))).hasMessageContaining("T[k0] cannot be read");
+        }
+    }
+
+    @Test
+    void aWholeEntryOfAnotherVersionIsNoticedToo() throws IOException {
+        fillAndCool(1, 30);
+        byte[] older = rig.disk.read(coldFiles().getFirst());
+        restart();
+        fillAndCool(1, 30);
+        restart();
+        rig.disk.put(coldFiles().getLast(), older);
+        assertThatThrownBy(() -> copy.read(ref(0))).hasMessageContaining("cannot be read");
+    }
+
+    @Test
+    void damageIsFoundWithoutACallAndMendedOnlyByTheSameVersion() throws IOException {
+        fillAndCool(KEYS, 100);
+        rig.settle(5);
+        rig.disk.badSector(coldFiles().getFirst(), 10);
+        restart();
+        List<Ref> lacked = new ArrayList<>();
+        copy.sendTo(new Store.Sender() {
+            @Override
+            public void send(byte[] run, int length, byte[] rest, long position) {}
+
+            @Override
+            public void lacks(Ref ref) {
+                lacked.add(ref);
+            }
+        });
+        rig.settle(100);
+        assertThat(lacked).isNotEmpty().containsOnly(lacked.getFirst());
+        Ref ref = lacked.getFirst();
+        copy.mend(ref, copy.version(ref) + 1, bytes(random, 100));
+        assertThat(copy.isAtHand(ref)).isFalse();
+        copy.mend(ref, copy.version(ref), values.get(ref));
+        rig.settle(100);
+        assertThat(rig.store.coldUse().damagedFiles()).isZero();
+        restart();
+        checkAll();
+    }
+
+    @Test
+    void aScanForAPeerNeverBlocksAndLeavesOutWhatThePeerHas() {
+        fillAndCool(KEYS, 300);
+        Rig peer = start(new MemoryDisk());
+        assertThat(copyTo(peer, 0)).isGreaterThan(KEYS * 300);
+        peer.settle(100);
+        long shared = copy.stamp();
+        IntStream.range(0, 3).forEach(key -> put(key, 300));
+        assertThat(copyTo(peer, shared)).isBetween(3 * 300L, KEYS * 60L);
+        assertThat(rig.store.coldUse().blockingReads()).isZero();
+
+        var _ = peer.store.copy(0).write(ref(9), bytes(random, 300), 0, 0);
+        assertThat(copyTo(peer, shared)).as("the peer has diverged").isNegative();
+        assertThat(copyTo(peer, 0)).isPositive();
+        assertThat(copyTo(peer, shared)).isPositive();
+        peer.settle(100);
+        rig = peer;
+        restart();
+        checkAll();
+    }
+
+    /** Returns the bytes of the chunks, or -1 if one was refused. */
+    private long copyTo(Rig peer, long knownUpTo) {
+        Store.Staged staged = peer.store.stage(0);
+        Store.Scan scan = copy.scan(knownUpTo);
+        long sent = 0;
+        for (boolean more = true; more; peer.settle()) {
+            while (!scan.isReady(256, () -> {})) {
+                rig.commitOnce();
+            }
+            Out chunk = new Out();
+            more = scan.next(chunk, 256);
+            sent += chunk.size();
+            if (!staged.install(chunk.array(), 0, chunk.size())) {
+                staged.abort();
+                return -1;
+            }
+        }
+        var _ = staged.commit(new byte[0]);
+        return sent;
+    }
+}

@@ -68,6 +68,7 @@ class ArchitectureTest {
         assertThat(open).containsExactlyInAnyOrderElementsOf(words("""
                 Frame.running FrameMarks.written FrameMarks.reached FrameMarks.filled FrameMarks.readOnly
                 FrameMarks.read FrameMarks.hasRead FrameMarks.hasReadUnmarked FrameMarks.keepsPart FrameMarks.walked
+                FrameMarks.keepsValue
                 WriteBarrier.armed WriteBarrier.threshold WriteBarrier.thresholdNow
                 """));
     }

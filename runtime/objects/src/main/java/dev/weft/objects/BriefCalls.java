@@ -42,6 +42,9 @@ final class BriefCalls {
 
         private int wholeRuns;
 
+        /** Its frames may stay with parts in hand. */
+        private boolean loadsWhole;
+
         Entry(BriefCalls calls, SharedType type, Operation operation, @Nullable Entry next) {
             super(operation.method);
             this.calls = calls;
@@ -94,6 +97,7 @@ final class BriefCalls {
     private final Bodies bodies;
     private final Messages messages;
     private final Departures departures;
+    private final LocalCopies copies;
 
     /** By their operations' IDs. Guarded by the loop lock. */
     private final Long2ObjectOpenHashMap<Entry> entries = new Long2ObjectOpenHashMap<>();
@@ -104,6 +108,7 @@ final class BriefCalls {
         this.bodies = bodies;
         this.messages = messages;
         this.departures = departures;
+        copies = new LocalCopies(values);
         try {
             MethodHandles.lookup().ensureInitialized(Entry.class); // no class may be loaded under the loop lock
         } catch (IllegalAccessException e) {
@@ -135,35 +140,102 @@ final class BriefCalls {
     }
 
     private void run(Entry entry, Attempt attempt) throws Throwable {
-        Frame frame = attempt.frame;
-        if (!frame.hasBody() && !load(entry, attempt)) {
-            return;
+        Attempt.Resumed from = attempt.resumed();
+        byte[] passed = from == null ? null : maybePassUnseen(from);
+        if (passed != null) {
+            attempt.returned(passed);
+            attempt.exitMethod();
+        } else if (attempt.frame.hasBody() || load(entry, attempt)) {
+            runOnBody(entry, attempt);
         }
+        attempt.finishTails();
+    }
+
+    /** As {@link Dispatch#failsUnseen}: an exception that no handler covers only gets the frame's lines, and needs no body. */
+    private static byte @Nullable [] maybePassUnseen(Attempt.Resumed from) {
+        UnwindingSites.Site site = (UnwindingSites.Site) from.site();
+        byte[] asCaller = site.asCaller();
+        return asCaller == null || site.isGuarded() ? null : Messages.maybePassOn(asCaller, from.reply());
+    }
+
+    private void runOnBody(Entry entry, Attempt attempt) throws Throwable {
+        Frame frame = attempt.frame;
         Identity identity = Identity.require(frame.body());
         Operation operation = entry.operation;
         Admission.calling(identity, operation, false);
-        @Nullable Object[] arguments = messages.arguments(attempt.request);
+        @Nullable Object[] arguments = prepare(attempt, operation);
         if (!identity.isPlain()) {
             return;
         }
         identity.entered(frame);
+        Object result = null;
+        Exception thrown = null;
+        try {
+            result = frame.isRewinding() ? operation.rewindOn(frame.body()) : operation.run(frame, arguments);
+        } catch (PassingException passing) {
+            attempt.returned(passing.reply);
+        } catch (Exception e) {
+            thrown = e; // an error may be the runtime's own, and so loses the attempt
+        }
+        identity.left();
+        if (frame.isRewinding() || attempt.isOver()) {
+            throw attempt.giveUp();
+        }
+        if (frame.isUnwinding()) {
+            frame.endUnwinding();
+            if (!departures.end(attempt)) {
+                stay(entry, attempt);
+            }
+        } else {
+            if (thrown != null) {
+                attempt.returned(messages.threw(thrown, () -> {
+                    var _ = attempt.giveUp();
+                }));
+            } else if (!attempt.hasReturned()) {
+                attempt.returned(messages.returned(result, operation.resultName));
+            }
+            attempt.exitMethod();
+        }
+        if (!identity.isPlain() || (entry.type.hasTransients() && identity.retention() != Retention.NOT_AT_ALL)) {
+            throw attempt.giveUp();
+        }
+    }
+
+    /** Readies the frame for its stretch, and gives the method's arguments if that begins it. */
+    private @Nullable Object[] prepare(Attempt attempt, Operation operation) {
+        Frame frame = attempt.frame;
+        Attempt.Resumed from = attempt.resumed();
+        if (from != null) {
+            frame.beginAsUnwound(operation, from.path(), from.site(), copies.localsFor(frame, from));
+            frame.beginRewinding();
+            return Messages.NO_ARGUMENTS;
+        }
+        @Nullable Object[] arguments = messages.arguments(attempt.request);
         frame.setCode(operation);
         frame.offerPath(FramePath.FIRST_PATH, operation.key);
         if (operation.isSynchronized) {
-            attempt.enter();
+            attempt.enterMethod();
         }
-        Object result = operation.run(frame, arguments);
-        if (frame.isUnwinding()) {
-            departures.end(attempt);
-        } else {
-            attempt.returned(messages.returned(result, operation.resultName));
+        return arguments;
+    }
+
+    /** A frame that stays needs a whole body. If its variables may lead into the one that it has, its method gets whole ones from now on. */
+    private void stay(Entry entry, Attempt attempt) {
+        byte[] copy = copies.maybeOf(attempt.frame);
+        attempt.unwound(copy);
+        if (attempt.partial() == null) {
+            return;
         }
-        if (operation.isSynchronized) {
-            attempt.exit();
-        }
-        identity.left();
-        if (!identity.isPlain() || (entry.type.hasTransients() && identity.retention() != Retention.NOT_AT_ALL)) {
+        byte[] released = attempt.releasedState();
+        byte[] live = copy == null ? null : attempt.liveState();
+        Object body = live == null ? null : bodies.maybeLoadAhead(attempt.ref, live, attempt.frame::bind);
+        if (body == null || !Identity.require(body).isPlain()) {
+
+            entry.loadsWhole = true;
             throw attempt.giveUp();
+        }
+        if (attempt.draft() != null) {
+            attempt.released(() -> released); // the last one's table is of the other body
         }
     }
 
@@ -176,7 +248,7 @@ final class BriefCalls {
         if (body == null) {
             return false;
         }
-        PartialState partial = attempt.keepsBody || entry.wholeRuns < WHOLE_RUNS
+        PartialState partial = attempt.keepsBody || entry.loadsWhole || entry.wholeRuns < WHOLE_RUNS
                 ? null
                 : values.maybeLoadOnly(body, attempt.state, entry.usedFields);
         if (partial == null) {

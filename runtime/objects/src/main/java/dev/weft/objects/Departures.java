@@ -6,6 +6,7 @@ import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Operation;
 import dev.weft.thread.state.Attempt;
 import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.FramePath;
 import dev.weft.thread.state.FrameStack;
 import dev.weft.thread.state.SavedLocals;
 import java.util.List;
@@ -56,54 +57,62 @@ final class Departures {
 
     /** Returns whether the frame is to unwind in order to leave. */
     boolean begin(Frame frame, UnwindingSites.Site site, Ref target, byte[] request) {
-        if (!frame.canLeave() || !areAllowed || methodOf(frame).continuation >= 0) {
+        if (!frame.canLeave() || !mayTry(frame, site)) {
+            return false;
+        }
+        frame.beginUnwinding(new Leaving(site, frame.path(), target, request));
+        return true;
+    }
+
+    private boolean mayTry(Frame frame, UnwindingSites.Site site) {
+        if (!areAllowed || methodOf(frame).continuation >= 0) {
             return false;
         }
         if (site.exit().stays > 0) {
             site.exit().stays--;
             return false;
         }
-        frame.beginUnwinding(new Leaving(site, frame.path(), target, request));
         return true;
     }
 
-    /** As {@link #begin}, for an attempt's frame. A site that a frame has left has a path that allows it. */
-    boolean beginAgain(Frame frame, UnwindingSites.Site site, Ref target, byte[] request) {
-        if (site.exit().packed == null || site.exit().stays > 0) {
-            return false;
+    /** The attempt's frame has unwound. Returns whether it has left. */
+    boolean end(Attempt attempt) {
+        Frame frame = attempt.frame;
+        UnwindingSites.Site site = (UnwindingSites.Site) frame.callSite();
+        boolean mayLeave = attempt.mayLeave() && site.callee() != null && (frame.path() & FramePath.NEEDS_NODE) == 0;
+        byte[] rest = mayLeave && mayTry(frame, site) ? maybeRest(frame, site, frame.path()) : null;
+        if (rest != null) {
+            attempt.left(rest);
         }
-        frame.beginUnwinding(new Leaving(site, frame.path(), target, request));
-        return true;
-    }
-
-    /** The attempt's frame has unwound. It gets no ending if its values do not travel. */
-    void end(Attempt attempt) {
-        Leaving leaving = (Leaving) attempt.frame.callSite();
-        byte[] rest = maybeWrite(Objects.requireNonNull(leaving.site.exit().packed), attempt.frame.savedLocals());
-        if (rest != null && rest.length <= MOST_BYTES) {
-            attempt.left(leaving.target, leaving.request, rest);
-        }
+        return rest != null;
     }
 
     /** The frame has unwound. Returns whether it has left. */
     boolean end(Frame frame, Leaving leaving) {
-        Exit exit = leaving.site.exit();
+        byte[] rest = maybeRest(frame, leaving.site, leaving.path);
+        if (rest != null) {
+            frame.leave(leaving.target, leaving.request, rest);
+        }
+        return rest != null;
+    }
+
+    /** Null if the frame's values do not travel. */
+    private byte @Nullable [] maybeRest(Frame frame, UnwindingSites.Site site, long path) {
+        Exit exit = site.exit();
         SavedLocals locals = frame.savedLocals();
         Packed packed = exit.packed;
         if (packed == null) {
             Operation method = methodOf(frame);
-            FramePlace place = FramePlace.of(
-                    Identity.require(frame.body()).type, method, leaving.path, locals, leaving.site.trace());
+            FramePlace place = FramePlace.of(Identity.require(frame.body()).type, method, path, locals, site.trace());
             packed = new Packed(FrameBytes.startOf(place), place.sites().size(), "the variables of " + method.name);
             exit.packed = packed;
         }
         byte[] rest = maybeWrite(packed, locals);
         if (rest == null || rest.length > MOST_BYTES) {
             exit.stays = STAYS_AFTER_A_FAILURE;
-            return false;
+            return null;
         }
-        frame.leave(leaving.target, leaving.request, rest);
-        return true;
+        return rest;
     }
 
     private byte @Nullable [] maybeWrite(Packed packed, SavedLocals locals) {

@@ -49,7 +49,7 @@ public final class SharedBlocks {
 
     public static void exit(Threads threads, Ref ref) {
         Attempt attempt = Attempt.current();
-        if (attempt != null) {
+        if (attempt != null && attempt.ref.equals(ref)) {
             attempt.exit();
             return;
         }

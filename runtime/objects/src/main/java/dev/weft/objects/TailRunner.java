@@ -8,6 +8,7 @@ import dev.weft.objects.shared.Operation;
 import dev.weft.objects.shared.SharedType;
 import dev.weft.thread.api.Tails;
 import dev.weft.thread.jvm.ClassInits;
+import dev.weft.thread.state.Attempt;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FramePath;
 import dev.weft.thread.state.FrameStack;
@@ -76,7 +77,12 @@ final class TailRunner implements Tails {
 
     @Override
     public Ending answer(ThreadSegment segment, byte[] reply) {
-        return new Run(segment, reply);
+        return new Run(segment, null, reply);
+    }
+
+    @Override
+    public Ending maybeAnswer(Attempt attempt, byte[] reply) {
+        return new Run(null, attempt, reply);
     }
 
     private Resolved resolve(Ref object, byte[] frame, long hash) {
@@ -93,7 +99,9 @@ final class TailRunner implements Tails {
 
     /** One reply's way through the tails. It is also the site of each, by which that takes its call's outcome. */
     final class Run implements Ending, FrameStack.CallSite {
-        private final ThreadSegment segment;
+        // It runs for one of these two.
+        private final @Nullable ThreadSegment segment;
+        private final @Nullable Attempt attempt;
 
         /** Null if the last tail has returned a {@link #value} that needs no copy. */
         private byte @Nullable [] reply;
@@ -108,7 +116,8 @@ final class TailRunner implements Tails {
         private byte @Nullable [] lastFrame;
         private @Nullable SavedLocals lastLocals;
 
-        private Run(ThreadSegment segment, byte[] reply) {
+        private Run(@Nullable ThreadSegment segment, @Nullable Attempt attempt, byte[] reply) {
+            this.attempt = attempt;
             this.segment = segment;
             this.reply = reply;
         }
@@ -140,7 +149,7 @@ final class TailRunner implements Tails {
                 throw fail(object, thrown);
             }
             try {
-                value = Entry.rewind(segment, tail, resolved);
+                value = Entry.rewind(this, tail, resolved);
                 spare = tail;
                 reply = value == null || Immutables.isAtom(value)
                         ? null
@@ -165,12 +174,19 @@ final class TailRunner implements Tails {
         }
 
         private void threw(Throwable thrown) {
-            segment.checkAlive();
+            if (segment != null) {
+                segment.checkAlive();
+            } else if (thrown instanceof Error) {
+                throw Objects.requireNonNull(attempt).giveUp();
+            }
             reply = messages.threw(ClassInits.refusalBehind(thrown));
         }
 
         /** An error in the rewinding itself passes all handlers by, and fails the thread. */
-        private AssertionError fail(Ref object, Throwable thrown) {
+        private Error fail(Ref object, Throwable thrown) {
+            if (segment == null) {
+                return Objects.requireNonNull(attempt).giveUp();
+            }
             try (var _ = segment.loop().lock()) {
                 segment.kill("its call in " + object + " could not be resumed: "
                         + thrown.getClass().getName());
@@ -179,10 +195,18 @@ final class TailRunner implements Tails {
             return new AssertionError("the thread is alive", thrown);
         }
 
+        private void setTail(@Nullable Frame tail) {
+            if (segment != null) {
+                segment.setTail(tail);
+            } else {
+                Objects.requireNonNull(attempt).setTail(tail);
+            }
+        }
+
         /** The tail is back at its call. Gives what that has returned, or throws what it has thrown. */
         @Nullable
         Object resume() throws Throwable {
-            segment.setTail(null);
+            setTail(null);
             byte[] bytesOfReply = reply;
             if (bytesOfReply == null) {
                 return value;
@@ -240,12 +264,12 @@ final class TailRunner implements Tails {
     static final class Entry {
         private Entry() {}
 
-        private static @Nullable Object rewind(ThreadSegment segment, Frame tail, Resolved resolved) throws Throwable {
-            segment.setTail(tail);
+        private static @Nullable Object rewind(Run run, Frame tail, Resolved resolved) throws Throwable {
+            run.setTail(tail);
             try {
                 return resolved.method.rewindOn(resolved.blank);
             } finally {
-                segment.setTail(null);
+                run.setTail(null);
             }
         }
     }

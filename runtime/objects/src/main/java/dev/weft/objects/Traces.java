@@ -29,6 +29,7 @@ final class Traces {
     /** The classes through which the runtime enters a shared object's code. */
     private static final Set<String> ENTRIES = Set.of(
             Invoker.class.getName(),
+            BriefCalls.class.getName(),
             TailRunner.Entry.class.getName(),
             Bodies.class.getName(),
             StateEncoder.class.getName(),

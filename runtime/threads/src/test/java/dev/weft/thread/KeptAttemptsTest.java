@@ -10,11 +10,11 @@ import dev.weft.model.ThreadId;
 import dev.weft.thread.LoneNode.Counter;
 import dev.weft.thread.api.BriefCall;
 import dev.weft.thread.call.BriefVisit;
-import dev.weft.thread.call.BriefVisit.Ending;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.message.Return;
 import dev.weft.thread.records.RecordSet;
 import dev.weft.thread.state.Attempt;
+import dev.weft.thread.state.Attempt.Ending;
 import dev.weft.thread.state.Outcome;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -58,11 +58,12 @@ class KeptAttemptsTest {
                 attempt.enter();
                 attempt.released(() -> new byte[] {value});
                 attempt.returned(Reply.EMPTY);
+                attempt.exit();
             }
         };
-        BriefVisit visit = underLock(wiring ->
-                requireNonNull(wiring.briefVisits.maybeOpen(call, COUNTER, 0, Reply.EMPTY, records.apply(wiring))));
-        visit.run(false);
+        BriefVisit visit = underLock(wiring -> requireNonNull(
+                wiring.briefVisits.maybeOpen(call, COUNTER, 0, Reply.EMPTY, records.apply(wiring), null)));
+        visit.run();
         return visit;
     }
 

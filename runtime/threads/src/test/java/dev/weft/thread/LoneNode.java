@@ -402,7 +402,7 @@ final class LoneNode implements AutoCloseable {
                 yield Replaced.NOTHING;
             }
             case "maybeBrief" -> brief;
-            case "keepPlain" -> isPlain;
+            case "keepPlain", "keepsPartsToItself" -> isPlain;
             case "isSynchronized" -> isSynchronized;
             case "failure" -> throw new AssertionError(arguments[0]);
             default -> false;

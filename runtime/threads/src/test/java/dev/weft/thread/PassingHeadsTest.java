@@ -60,6 +60,7 @@ class PassingHeadsTest {
                 attempt.enter();
                 attempt.released(() -> new byte[] {BY_THE_ATTEMPT});
                 attempt.returned(new byte[] {BY_THE_ATTEMPT});
+                attempt.exit();
                 hasEnded.complete(true);
             }
         };

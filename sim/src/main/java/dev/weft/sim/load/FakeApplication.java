@@ -32,13 +32,11 @@ final class FakeApplication implements Invoking, Lifecycle, Encoding, Undoing {
     private final Workload workload;
     private final Stack stack;
     private final FakeTails tails;
-    private final FakeAttempts attempts;
 
     FakeApplication(Workload workload, Stack stack) {
         this.workload = workload;
         this.stack = stack;
         this.tails = new FakeTails(workload, stack);
-        this.attempts = new FakeAttempts(workload, stack, tails, this::step);
     }
 
     static byte[] request(Step step) {
@@ -66,14 +64,11 @@ final class FakeApplication implements Invoking, Lifecycle, Encoding, Undoing {
         return ofKind(ref, Body.read(state));
     }
 
-    static Draft draftOf(Body body) {
-        byte[] state = body.toBytes();
-        return () -> state;
-    }
-
     @Override
     public @Nullable BriefCall maybeBrief(Ref ref, byte[] request) {
-        return !Resumption.isOne(request) && FakeAttempts.suits(step(request)) ? attempts : null;
+        return !Resumption.isOne(request) && FakeAttempts.suits(step(request))
+                ? new FakeAttempts(workload, stack, tails, step(request))
+                : null;
     }
 
     private static Body ofKind(Ref ref, Body body) {

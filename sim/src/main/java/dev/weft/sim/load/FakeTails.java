@@ -6,11 +6,13 @@ import dev.weft.sim.cluster.Stack;
 import dev.weft.thread.api.Tails;
 import dev.weft.thread.head.Journey;
 import dev.weft.thread.message.Tail;
+import dev.weft.thread.state.Attempt;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /**
  * The frames of one process that leave with their calls. The rest of such a frame does nothing, but check that it runs once, in its turn,
@@ -47,23 +49,21 @@ final class FakeTails implements Tails {
 
     @Override
     public Ending answer(ThreadSegment segment, byte[] reply) {
+        return ending(reply, (object, frame) -> finish(object, frame, segment.member(), wasKept(segment, frame)));
+    }
+
+    @Override
+    public Ending maybeAnswer(Attempt attempt, byte[] reply) {
+        long member = stack.membership.self();
+        return ending(
+                reply, (object, frame) -> FakeAttempts.whenKept(attempt, () -> finish(object, frame, member, false)));
+    }
+
+    private static Ending ending(byte[] reply, BiConsumer<Ref, byte[]> finisher) {
         return new Ending() {
             @Override
             public MethodName finish(Ref object, byte[] frame) {
-                In in = new In(frame);
-                Step step = workload.plans.get(in.count()).steps.get(in.count());
-                Step callee = step.children.getLast();
-                if (step.isFinished
-                        || (callee.hasLeft && !callee.isFinished)
-                        || !object.equals(Planner.ref(step.object))) {
-                    workload.timeline.fail("Travel", "the rest of " + step + " runs out of turn");
-                }
-                if (in.varint() != versionOf(segment.member())
-                        && !wasKept(segment, frame)
-                        && (FakeMoving.isEdited(step) || !step.plan.hasBeenPacked)) {
-                    workload.timeline.fail("Travel", "the rest of " + step + " runs on another version, on " + stack);
-                }
-                step.isFinished = true;
+                finisher.accept(object, frame);
                 return METHOD;
             }
 
@@ -72,6 +72,19 @@ final class FakeTails implements Tails {
                 return reply;
             }
         };
+    }
+
+    private void finish(Ref object, byte[] frame, long member, boolean wasKept) {
+        In in = new In(frame);
+        Step step = workload.plans.get(in.count()).steps.get(in.count());
+        Step callee = step.children.getLast();
+        if (step.isFinished || (callee.hasLeft && !callee.isFinished) || !object.equals(Planner.ref(step.object))) {
+            workload.timeline.fail("Travel", "the rest of " + step + " runs out of turn");
+        }
+        if (in.varint() != versionOf(member) && !wasKept && (FakeMoving.isEdited(step) || !step.plan.hasBeenPacked)) {
+            workload.timeline.fail("Travel", "the rest of " + step + " runs on another version, on " + stack);
+        }
+        step.isFinished = true;
     }
 
     /** Whether the tail has come from a keeper. The node that had accepted it may have been replaced since, and the product then fails its thread. */

@@ -133,15 +133,17 @@ final class Interpreter {
 
     /** A third of the steps stand for code that the weaver cannot unwind, and a sixth in a plan that travels. */
     private static boolean canUnwind(Frame frame, Step step) {
+        frame.offerPath(pathTo(frame, step), null);
+        return frame.canUnwind();
+    }
+
+    static long pathTo(Frame frame, Step step) {
         boolean needsStack = !step.plan.alwaysTravels && (step.plan.id + step.id) % (step.plan.travels ? 6 : 3) == 0;
         long path = FramePath.FIRST_PATH | (needsStack ? FramePath.NEEDS_STACK : 0);
-        frame.offerPath(
-                path
-                        | (step.plan.hasFinallyBlocks || hasHandler(frame, step)
-                                ? FramePath.HAS_HANDLER | FramePath.IS_GUARDED
-                                : 0),
-                null);
-        return frame.canUnwind();
+        return path
+                | (step.plan.hasFinallyBlocks || hasHandler(frame, step)
+                        ? FramePath.HAS_HANDLER | FramePath.IS_GUARDED
+                        : 0);
     }
 
     /** Whether an error from the step meets a handler before it leaves the frame. */
@@ -248,7 +250,7 @@ final class Interpreter {
     }
 
     /** A tail tells nobody anything, so the calls that have travelled return only here, with the base's. */
-    private void returned(Step step) {
+    void returned(Step step) {
         if (step.hasLeft) {
             if (!step.isFinished) {
                 timeline.fail("Travel", step + " has returned, and the rest of its frame has not run");
@@ -269,12 +271,12 @@ final class Interpreter {
         }
     }
 
-    private void leaving(Step hold) {
+    void leaving(Step hold) {
         hold.writes.forEach(write -> write.released = true);
         observer.leaving(hold, place);
     }
 
-    private static void released(Step step) {
+    static void released(Step step) {
         step.writes.forEach(step.plan::see);
         step.writes.clear();
     }
@@ -374,7 +376,7 @@ final class Interpreter {
         }
     }
 
-    private void foundInterrupt(Plan plan) {
+    void foundInterrupt(Plan plan) {
         plan.foundInterrupt = true;
         observer.raised(plan);
     }

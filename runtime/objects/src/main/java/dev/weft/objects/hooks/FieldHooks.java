@@ -53,6 +53,13 @@ public final class FieldHooks {
         readOnlyOnce(frame, mask);
     }
 
+    /** The field that is read or assigned has an immutable object. */
+    public static void usedValue(Frame frame) {
+        if (!frame.keepsValue) {
+            frame.keepsValue = true;
+        }
+    }
+
     /** The field's array is only measured, or stored into under a mark of its own. */
     public static void readOnlyOnce(Frame frame, long mask) {
         if ((frame.readOnly & mask) != mask) {
@@ -113,6 +120,7 @@ public final class FieldHooks {
         if (frame != null) {
             reached(frame, reaches);
             looked(frame, field);
+            usedValue(frame);
         }
         return frame != null;
     }

@@ -68,7 +68,7 @@ public final class Admission {
     private static void entering(Object kind) {
         Attempt attempt = Attempt.current();
         if (attempt != null) {
-            check(Identity.of(attempt.frame.maybeBody()), kind);
+            check(attempt.hasReturned() ? null : Identity.of(attempt.frame.maybeBody()), kind);
             return;
         }
         ThreadSegment segment = ThreadSegments.of(Thread.currentThread());

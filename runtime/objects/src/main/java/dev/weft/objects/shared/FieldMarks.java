@@ -24,6 +24,7 @@ public final class FieldMarks {
         frame.hasRead = true;
         frame.hasReadUnmarked = true;
         frame.keepsPart = true;
+        frame.keepsValue = true;
         return frame;
     }
 

@@ -129,6 +129,7 @@ final class FieldSites {
         }
         long mask = mask(site.owner.hierarchy, field);
         if (mask == 0) {
+            noteValue(site, field, site.frameSlot);
             return 0;
         }
         ReadOnlyAccess.Verdict verdict = ReadOnlyAccess.of(site, index);
@@ -148,6 +149,17 @@ final class FieldSites {
                         ? givesNoPlace(site, index, field.type()) ? "reachedElements" : "reached"
                         : readsNoElement(site, index) ? "readOnlyOnce" : "readOnly");
         return 0;
+    }
+
+    /** For a field that leads to no part. A copy of a number, of an enum's constant or of a handle is as good as the original. */
+    private static void noteValue(WovenMethod site, FieldInfo field, int frameSlot) {
+        Hierarchy hierarchy = site.owner.hierarchy;
+        if (!field.type().isPrimitive()
+                && !hierarchy.info(Names.of(field.type())).is(ClassFile.ACC_ENUM)
+                && !hierarchy.isShared(Names.of(field.type()))) {
+            site.code.aload(frameSlot);
+            site.hook("usedValue");
+        }
     }
 
     /** A method's name says what it returns only in the JDK's containers. A helper's or a supplier's {@code get} may return an entry. */
@@ -197,6 +209,8 @@ final class FieldSites {
             // A local variable may still lead to the value after a release.
             code.aload(frameSlot).loadConstant(mask);
             site.hook("reached");
+        } else {
+            noteValue(site, field, frameSlot);
         }
         code.aload(frameSlot).loadConstant(mask);
         site.hook("written");

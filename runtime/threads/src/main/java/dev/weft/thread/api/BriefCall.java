@@ -27,16 +27,22 @@ public abstract class BriefCall {
     public final MethodName method;
 
     /** Guarded by the loop lock. */
-    private int debt;
+    private static final class Debt {
+        int amount;
 
-    /** Doubles with each long attempt. The first few show little, since cold code and a busy machine make any method long. */
-    private int lossesPerSlice = 1;
+        /** Doubles with each long attempt. The first few show little, since cold code and a busy machine make any method long. */
+        int lossesPerSlice = 1;
+    }
+
+    // A method may need a thread only before its first call or wait, or only after.
+    private final Debt ofBeginnings = new Debt();
+    private final Debt ofResumptions = new Debt();
 
     protected BriefCall(MethodName method) {
         this.method = method;
     }
 
-    /** Runs the request on the attempt's body, which it loads if there is none. The attempt is lost if this throws, or gives it no ending. */
+    /** Runs the stretch on the attempt's body, which it loads if there is none. The attempt is lost if this throws, or gives it no ending. */
     public abstract void run(Attempt attempt) throws Throwable;
 
     /** The state of the attempt's body at a release; see {@link Encoding#maybeDraft}. */
@@ -44,24 +50,31 @@ public abstract class BriefCall {
         return encoding.maybeDraft(attempt.frame.body(), attempt.state);
     }
 
-    /** Comes once for each call. */
-    public final boolean isWorthAnAttempt() {
-        if (debt <= MOST_DEBT) {
+    /** Comes once for each stretch. */
+    public final boolean isWorthAnAttempt(boolean resumes) {
+        Debt debt = debt(resumes);
+        if (debt.amount <= MOST_DEBT) {
             return true;
         }
-        debt--;
+        debt.amount--;
         return false;
     }
 
     /** The attempt counts. Under the lock. */
     public void kept(Attempt attempt) {
-        debt = Math.max(0, debt - KEPT);
+        Debt debt = debt(attempt.resumed() != null);
+        debt.amount = Math.max(0, debt.amount - KEPT);
     }
 
-    public final void lost(int stateBytes, boolean tookLong) {
+    public final void lost(boolean resumes, int stateBytes, boolean tookLong) {
+        Debt debt = debt(resumes);
         if (tookLong) {
-            lossesPerSlice = Math.min(2 * lossesPerSlice, MOST_LOSSES_PER_SLICE);
+            debt.lossesPerSlice = Math.min(2 * debt.lossesPerSlice, MOST_LOSSES_PER_SLICE);
         }
-        debt += LOST * ((tookLong ? lossesPerSlice : 1) + stateBytes / STATE_BYTES_PER_LOSS);
+        debt.amount += LOST * ((tookLong ? debt.lossesPerSlice : 1) + stateBytes / STATE_BYTES_PER_LOSS);
+    }
+
+    private Debt debt(boolean resumes) {
+        return resumes ? ofResumptions : ofBeginnings;
     }
 }

@@ -2,8 +2,10 @@ package dev.weft.thread.api;
 
 import dev.weft.inspect.MethodName;
 import dev.weft.model.Ref;
+import dev.weft.thread.state.Attempt;
 import dev.weft.thread.state.ThreadSegment;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Finishes the frames that have left their objects with their last calls; see {@code docs/internals/travel.md}. */
 public interface Tails {
@@ -38,6 +40,11 @@ public interface Tails {
 
     /** A travelling call has ended here with that reply. */
     Ending answer(ThreadSegment segment, byte[] reply);
+
+    /** The same in an attempt, which any error loses. Null if the tails need a thread. */
+    default @Nullable Ending maybeAnswer(Attempt attempt, byte[] reply) {
+        return null;
+    }
 
     /** The method that the frame has called, and then its own, innermost first. It loads no class, so it may run under the lock. */
     List<StackTraceElement> stackOf(byte[] frame);

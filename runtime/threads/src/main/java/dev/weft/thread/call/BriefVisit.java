@@ -5,38 +5,57 @@ import dev.weft.loop.Attention;
 import dev.weft.model.Draft;
 import dev.weft.model.Ref;
 import dev.weft.thread.api.BriefCall;
+import dev.weft.thread.api.Tails;
+import dev.weft.thread.head.Journey;
 import dev.weft.thread.records.RecordSet;
 import dev.weft.thread.state.Attempt;
+import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.ThreadSegment;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A call that is served with no segment, resident object or monitor. {@link BriefVisits#maybeOpen} makes it, and then it is {@linkplain
- * #run run} and {@linkplain #close closed}. Until it is closed nothing has happened, so it may be given up at any point.
+ * An {@link Attempt} as the runtime sees it. {@link BriefVisits#maybeOpen} makes it, and then it is {@linkplain #run run} and {@linkplain
+ * #close closed}. Until it is closed nothing has happened, so it may be given up at any point.
  */
 public final class BriefVisit extends Attempt {
-    public enum Ending {
-        /** See {@link #reply}. */
-        RETURNED,
-        /** The frame has left with its last call; see {@link #target}, {@link #nextRequest} and {@link #rest}. */
-        LEFT,
-        /** Nothing has happened. The same request must run on a thread. */
-        NEEDS_THREAD
-    }
-
     private final BriefVisits visits;
     final BriefCall call;
     final int shard;
 
+    /** The thread's segment on this member, if it has one. */
+    @Nullable
+    ThreadSegment own;
+
     /** The stamp of the shard's newest entry when the state was read. */
-    final long readAt;
+    long readAt;
 
     /** The object's count of ended holds at that time. */
-    final int holdsBefore;
+    int endedBefore;
+
+    /** Whether the thread had the monitor then. */
+    boolean wasHolding;
 
     /** The thread's records. Once the visit has been kept, they include what it has seen and written here. */
-    RecordSet deps;
+    RecordSet deps = RecordSet.NONE;
+
+    /** The object's, when the state was read. */
+    RecordSet seen = RecordSet.NONE;
 
     boolean hasWritten;
+
+    /** Null unless the call has tails. */
+    @Nullable
+    Journey journey;
+
+    /** Null unless those have had the reply, which is then theirs. */
+    Journeys.@Nullable Finished finished;
+
+    /** See {@link #liveState}. It is null too if the state is too large for a later attempt. */
+    byte @Nullable [] heldState;
+
+    /** The object, once a visit that begins its method and stays has been kept. It has a use for the frame. */
+    @Nullable
+    ResidentObject resident;
 
     BriefVisit(
             BriefVisits visits,
@@ -44,33 +63,37 @@ public final class BriefVisit extends Attempt {
             Ref ref,
             int shard,
             byte[] request,
-            RecordSet deps,
             byte[] state,
             @Nullable Object body,
-            boolean keepsBody,
-            long readAt,
-            int holdsBefore) {
+            boolean keepsBody) {
         super(ref, request, state, body, keepsBody);
         this.visits = visits;
         this.call = call;
         this.shard = shard;
-        this.deps = deps;
-        this.readAt = readAt;
-        this.holdsBefore = holdsBefore;
+    }
+
+    void beginWithHolds(int count) {
+        inheritHolds(count);
+    }
+
+    void beginAs(Resumed from, boolean methodOwnsHold) {
+        resume(from, methodOwnsHold);
     }
 
     /**
      * Runs the application's code, without the lock, on a Java thread that has no segment. That thread must run no other visit once it
      * {@linkplain dev.weft.thread.jvm.ThreadLocals#areInUse has thread-locals}.
-     *
-     * @param mayLeave whether the thread would let a frame leave with its last call
      */
-    public void run(boolean mayLeave) {
-        allowLeaving(mayLeave);
+    public void run() {
         try {
             call.run(this);
+            if (holdsMonitor()
+                    && ending() != Ending.NEEDS_THREAD
+                    && state.length <= BriefVisits.MOST_BYTES_BESIDE_FRAMES) {
+                heldState = liveState();
+            }
         } catch (Throwable _) {
-            var _ = giveUp(); // if it was the method's own exception, the call on a thread throws it again
+            var _ = giveUp();
         }
     }
 
@@ -80,7 +103,7 @@ public final class BriefVisit extends Attempt {
             Attention.lower();
             return Ending.NEEDS_THREAD;
         }
-        return !visits.keep(this) ? Ending.NEEDS_THREAD : hasLeft() ? Ending.LEFT : Ending.RETURNED;
+        return visits.keep(this) ? ending() : Ending.NEEDS_THREAD;
     }
 
     /** Under the lock, on any thread, before {@link #close}. The code stops at its next poll, and the visit will need a thread. */
@@ -95,13 +118,20 @@ public final class BriefVisit extends Attempt {
         return call.method;
     }
 
-    public RecordSet deps() {
-        return deps;
-    }
-
     /** Whether it has made a record, in the object's shard. */
     public boolean hasWritten() {
         return hasWritten;
+    }
+
+    @Override
+    public void finishTails() {
+        Tails.Ending ending = journey == null || ending() != Ending.RETURNED
+                ? null
+                : visits.tails().maybeAnswer(this, reply());
+        if (journey != null && ending != null) {
+            finished = Journeys.finish(visits.loop(), journey, ending);
+            returned(ending.reply());
+        }
     }
 
     @Override

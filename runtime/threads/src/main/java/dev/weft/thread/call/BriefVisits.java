@@ -6,6 +6,7 @@ import dev.weft.model.Ref;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.api.BriefCall;
 import dev.weft.thread.api.Encoding;
+import dev.weft.thread.api.Tails;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.change.Intent;
 import dev.weft.thread.fencing.Fencing;
@@ -17,9 +18,13 @@ import dev.weft.thread.resident.Growth;
 import dev.weft.thread.resident.Loans;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.resident.ShardWriter;
+import dev.weft.thread.state.Attempt;
+import dev.weft.thread.state.Monitor;
 import dev.weft.thread.state.ResidentObject;
+import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.WaitingFrames;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -28,15 +33,15 @@ import org.jspecify.annotations.Nullable;
  * The object's side of each {@link BriefVisit}: reads the state that it begins with, and writes the one that it ends with. See {@code
  * docs/internals/brief-visits.md}.
  *
- * <p>Invariant: a visit is kept only if, in one hold of the lock, no thread runs in its object or holds that, and it has the state which the visit began
- * with. If it writes, no other hold may have come between. The whole call then counts as having run in that hold.
+ * <p>Invariant: a visit is kept only if, in one hold of the lock, no thread runs in its object, no other holds that, and it has the state which
+ * the visit began with. If it writes or goes on holding, no other hold may have come between. The whole stretch then counts as having run in that hold.
  */
 public final class BriefVisits {
     /** A lost attempt may have to be followed by a load. */
     private static final int MOST_STATE_BYTES = 4_096;
 
     /** Frames keep the body that is in the heap, so the attempt must load another. Beyond this that costs more than a thread. */
-    private static final int MOST_BYTES_BESIDE_FRAMES = 512;
+    static final int MOST_BYTES_BESIDE_FRAMES = 512;
 
     private final LocalMember local;
     private final Application app;
@@ -69,60 +74,65 @@ public final class BriefVisits {
         this.writer = writer;
     }
 
-    /** Under the lock, once for each call. Null if it needs a thread, as far as that shows without a look at the object's state. */
-    public @Nullable BriefCall maybeCall(Ref ref, int shard, byte[] request) {
+    /**
+     * Under the lock, once for each call. Null if it needs a thread, as far as that shows without a look at the object's state and frames.
+     *
+     * @param own the thread's segment on this member, if it has one
+     */
+    public @Nullable BriefCall maybeCall(Ref ref, int shard, byte[] request, @Nullable ThreadSegment own) {
         BriefCall call = app.invoking().maybeBrief(ref, request);
-        return call != null && isFree(residents.get(shard, ref)) && call.isWorthAnAttempt() ? call : null;
+        return call != null && mayBeFree(residents.get(shard, ref), own) && call.isWorthAnAttempt(false) ? call : null;
     }
 
-    /** Whether nothing runs in the object, and another body with its state would serve as well as the one that it has. */
-    private boolean isFree(@Nullable ResidentObject resident) {
-        if (resident == null) {
-            return true;
-        }
+    private static boolean mayBeFree(@Nullable ResidentObject resident, @Nullable ThreadSegment own) {
+        return resident == null
+                || (ResidentObjects.isOnlyItsState(resident)
+                        && resident.stateLength()
+                                <= (resident.users() == 0 ? MOST_STATE_BYTES : MOST_BYTES_BESIDE_FRAMES)
+                        && WaitingFrames.mayBeAlone(resident, own));
+    }
+
+    /** Whether nothing runs in the object, no other thread holds it, and another body with its state would serve as well as the one that it has. */
+    private boolean isFree(ResidentObject resident, @Nullable ThreadSegment own) {
         Object body = resident.body();
-        return ResidentObjects.isOnlyItsState(resident)
+        return mayBeFree(resident, own)
                 && (resident.users() == 0
                         || (body != null
-                                && resident.stateLength() <= MOST_BYTES_BESIDE_FRAMES
-                                && WaitingFrames.areAlone(resident)
+                                && WaitingFrames.areAlone(resident, own)
                                 && app.lifecycle().keepsPartsToItself(body)));
     }
 
     /**
-     * Under the lock. Null if the call needs a thread. The caller answers for the thread: it is alive, has no signal, transaction or
+     * Under the lock. Null if the stretch needs a thread. The caller answers for the thread: it is alive, has no signal, transaction or
      * context, and does not hold the object's monitor on another member.
      *
      * @param deps the thread's records
      */
-    public @Nullable BriefVisit maybeOpen(BriefCall call, Ref ref, int shard, byte[] request, RecordSet deps) {
+    public @Nullable BriefVisit maybeOpen(
+            BriefCall call, Ref ref, int shard, byte[] request, RecordSet deps, @Nullable ThreadSegment own) {
         ResidentObject resident = residents.get(shard, ref);
         if (!isOpen(ref, shard)
-                || !isFree(resident)
-                || (resident != null
-                        ? resident.stateLength() > MOST_STATE_BYTES
-                        : !local.shards().isAtHand(shard, ref))) {
+                || !(resident != null ? isFree(resident, own) : local.shards().isAtHand(shard, ref))) {
             return null;
         }
-        byte[] state = resident != null ? resident.state() : residents.stored(ref, shard, MOST_STATE_BYTES);
+        byte[] state = resident != null ? resident.liveState() : residents.stored(ref, shard, MOST_STATE_BYTES);
         if (state == null || state.length > MOST_STATE_BYTES || Intent.isOne(state)) {
-            call.lost(0, false);
+            if (resident == null) {
+                call.lost(false, 0, false);
+            }
             return null;
         }
         Object body = resident == null || resident.users() > 0 ? null : resident.takeBody();
         boolean keepsBody = resident != null || residents.isWorthKeeping(ref, state.length);
-        return new BriefVisit(
-                this,
-                call,
-                ref,
-                shard,
-                request,
-                deps,
-                state,
-                body,
-                keepsBody,
-                local.shards().written(shard),
-                residents.endedHolds.of(ref));
+        BriefVisit visit = new BriefVisit(this, call, ref, shard, request, state, body, keepsBody);
+        visit.own = own;
+        visit.deps = deps;
+        visit.seen = residents.depsOf(ref, shard, resident);
+        visit.readAt = local.shards().written(shard);
+        visit.endedBefore = residents.endedHolds.of(ref);
+        visit.wasHolding = resident != null && resident.holder() != null;
+        visit.beginWithHolds(visit.wasHolding ? 1 : 0);
+        return visit;
     }
 
     /** Whether the object is this node's to serve, and no fault keeps threads out of it. */
@@ -136,14 +146,19 @@ public final class BriefVisits {
                 && !migration.mayRefuseToOpen();
     }
 
-    /** False, with nothing changed, if the visit does not count. */
+    /**
+     * False, with nothing changed, if the visit does not count. Otherwise its object is as the stretch has left it, with its monitor, but for the
+     * visit's own frame. A visit that stays must be its {@link BriefVisit#own} segment's head.
+     */
     boolean keep(BriefVisit visit) {
         // Large arguments and results wait for room, which takes a thread.
-        boolean isKept = visit.hasEnded() && LargeTransfers.countedBytes(visit.reply()) == 0 && commit(visit);
+        boolean isKept = visit.ending() != Attempt.Ending.NEEDS_THREAD
+                && (visit.ending() == Attempt.Ending.WAITS || LargeTransfers.countedBytes(visit.reply()) == 0)
+                && commit(visit);
         if (isKept) {
             visit.call.kept(visit);
         } else {
-            visit.call.lost(visit.state.length, visit.tookLong());
+            visit.call.lost(visit.resumed() != null, visit.state.length, visit.tookLong());
         }
         return isKept;
     }
@@ -158,16 +173,16 @@ public final class BriefVisits {
         if (!isUnchanged(visit, resident)) {
             return false;
         }
+        byte[] saved = resident == null ? visit.state : Objects.requireNonNull(resident.state());
+        byte[] state = visit.hasReleased() ? visit.releasedState() : saved;
+        boolean writes = !Arrays.equals(state, saved);
+        if ((writes || visit.holdsMonitor()) && isOvertaken(visit, resident)) {
+            return false;
+        }
         RecordSet both = visit.deps.union(residents.depsOf(ref, shard, resident));
-        Draft draft = visit.draft();
-        byte[] state = draft == null ? visit.state : draft.state();
-        if (draft != null && !Arrays.equals(state, visit.state)) {
-            // The method may have read the clock, so its write must not follow a hold that has seen a later time.
-            if (residents.endedHolds.of(ref) != visit.holdsBefore) {
-                return false;
-            }
-            RecordSet record = writer.takesWrites(shard) && Growth.hasRoom(local, ref, shard, visit.state, state)
-                    ? writer.change(shard, ref, visit.state, state, both)
+        if (writes) {
+            RecordSet record = writer.takesWrites(shard) && Growth.hasRoom(local, ref, shard, saved, state)
+                    ? writer.change(shard, ref, saved, state, both)
                     : null;
             if (record == null) {
                 return false;
@@ -175,67 +190,115 @@ public final class BriefVisits {
             both = record;
             visit.hasWritten = true;
         }
-        if (visit.hasHeldMonitor()) {
-            residents.endedHolds.add(ref);
-        }
         visit.deps = both;
         // A record is its key's set. A call that has neither written nor had the monitor leaves nothing to follow.
-        if (visit.hasWritten ? resident != null : visit.hasHeldMonitor()) {
+        if (writes ? resident != null : visit.hasHeldMonitor()) {
             residents.setDeps(ref, shard, resident, both);
         }
-        if (visit.keepsBody) {
-            leaveBody(visit, resident != null ? resident : residents.open(ref, shard), state);
+        if (visit.hasReleased() && !visit.wasHolding) {
+            residents.endedHolds.add(ref);
+        }
+        if (visit.keepsBody || visit.stays()) {
+            leaveBody(visit, resident != null ? resident : residents.open(ref, shard, state), state);
         } else if (resident != null) {
             var _ = resident.takeBody(); // it has come into the heap meanwhile
             resident.setState(state);
-        }
-        for (int left = visit.notifications(); resident != null && left > 0 && resident.hasWaiters(); left--) {
-            var _ = monitors.signal(resident, false);
         }
         return true;
     }
 
     private boolean isUnchanged(BriefVisit visit, @Nullable ResidentObject resident) {
         if (resident != null) {
-            return isFree(resident)
+            return isFree(resident, visit.own)
                     && (visit.keepsBody || resident.users() == 0)
-                    && Arrays.equals(resident.state(), visit.state);
+                    && visit.wasHolding == (resident.holder() != null)
+                    && Arrays.equals(resident.liveState(), visit.state);
         }
-        return local.shards().written(visit.shard) == visit.readAt
-                || (local.shards().isAtHand(visit.shard, visit.ref)
-                        && Arrays.equals(residents.stored(visit.ref, visit.shard, MOST_STATE_BYTES), visit.state));
+        return !visit.wasHolding
+                && (local.shards().written(visit.shard) == visit.readAt
+                        || (local.shards().isAtHand(visit.shard, visit.ref)
+                                && Arrays.equals(
+                                        residents.stored(visit.ref, visit.shard, MOST_STATE_BYTES), visit.state)));
+    }
+
+    /**
+     * Whether a hold that the stretch has begun would come in the wrong turn. The method may have read the clock, so it must not follow a hold
+     * that has seen a later time. Nor may it pass those to whom its own release has given the monitor.
+     */
+    private boolean isOvertaken(BriefVisit visit, @Nullable ResidentObject resident) {
+        if (resident == null || !visit.wasHolding) {
+            return residents.endedHolds.of(visit.ref) != visit.endedBefore;
+        }
+        return visit.hasReleased() && visit.holdsMonitor() && resident.queueLength() > 0;
     }
 
     /** The frames in the object go on with it, and the next call on a hot or large one is spared the load. */
     private void leaveBody(BriefVisit visit, ResidentObject resident, byte[] state) {
-        Object body = visit.frame.body();
-        Draft draft = visit.draft();
-        if (draft != null) {
-            draft.adopt();
-        }
         residents.use(resident);
         resident.setState(state);
-        WaitingFrames.giveBody(resident, body);
-        if (app.lifecycle().keepPlain(body, resident)) {
-            resident.beginPlain();
+        Object body = visit.frame.maybeBody();
+        if (body != null) {
+            Draft draft = visit.draft();
+            if (draft != null) {
+                draft.adopt();
+            }
+            WaitingFrames.giveBody(resident, body);
+            if (app.lifecycle().keepPlain(body, resident)) {
+                resident.beginPlain();
+            }
         }
-        residents.leave(resident);
+        if (visit.own != null) {
+            passMonitor(visit, resident, visit.own);
+        }
+        for (int left = visit.notifications(); left > 0 && resident.hasWaiters(); left--) {
+            var _ = monitors.signal(resident, false);
+        }
+        if (visit.stays() && visit.resumed() == null) {
+            visit.resident = resident;
+        } else {
+            residents.leave(resident);
+        }
     }
 
-    /** On the visit's own thread, without the lock. The state that it has read is saved once its log is, as far as that went then. */
-    void awaitSaves(BriefVisit visit) {
-        CompletableFuture<Boolean> own = new CompletableFuture<>();
-        CompletableFuture<Boolean> ofState = new CompletableFuture<>();
-        try (var _ = local.loop.lock()) {
-            if (local.expelled() != null) {
-                return;
-            }
-            sets.save(visit.deps, () -> own.complete(true));
-            sets.whenSavedAtHome(visit.shard, visit.readAt, ofState::complete);
+    /** Comes before the notifications, so a waiter that an interrupt has woken takes none of its own. */
+    private void passMonitor(BriefVisit visit, ResidentObject resident, ThreadSegment own) {
+        if (visit.resumed() != null) {
+            Monitor.leaveLine(own);
         }
-        var _ = own.thenCombine(ofState, Boolean::logicalAnd)
-                .completeOnTimeout(false, RecordSets.PATIENCE_NANOS, TimeUnit.NANOSECONDS)
-                .join();
+        if (visit.wasHolding && visit.hasReleased()) {
+            monitors.free(own, resident);
+        }
+        if (visit.holdsMonitor()) {
+            if (resident.holder() != own) {
+                monitors.takeFree(own, resident);
+            }
+            resident.addToHold(visit.frame.touched());
+            resident.setHeldState(visit.heldState);
+        }
+    }
+
+    /**
+     * On the visit's own thread, without the lock. Waits until all that its thread and its object had seen is saved, however
+     * long that takes. Only the initialiser is held up meanwhile, since the call goes on without its attempt.
+     */
+    void awaitSaves(BriefVisit visit) {
+        boolean isSaved = false;
+        while (!isSaved) {
+            CompletableFuture<Boolean> over = new CompletableFuture<>();
+            try (var _ = local.loop.lock()) {
+                RecordSet all = visit.deps.union(visit.seen);
+                if (local.expelled() != null || sets.isSaved(all)) {
+                    return;
+                }
+                sets.save(all, () -> over.complete(sets.isSaved(all)));
+            }
+            isSaved = over.completeOnTimeout(false, RecordSets.PATIENCE_NANOS, TimeUnit.NANOSECONDS)
+                    .join();
+        }
+    }
+
+    Tails tails() {
+        return app.invoking().tails();
     }
 
     Loop loop() {

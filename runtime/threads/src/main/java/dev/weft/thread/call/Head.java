@@ -44,7 +44,7 @@ final class Head extends UnlistedHead implements Loop.Gate, BooleanSupplier {
     Ref ref;
     byte[] payload;
 
-    /** Null unless frames that have left their objects get the answer first. It has no outer one. */
+    /** Null unless frames that have left their objects get the answer first. Its outer one does not count. */
     @Nullable
     Journey journey;
 
@@ -96,6 +96,26 @@ final class Head extends UnlistedHead implements Loop.Gate, BooleanSupplier {
         depth = call.depth();
         ref = call.ref();
         payload = call.payload();
+    }
+
+    /** For a call whose frame has just ended in an attempt, and whose head has left its segment with that chain and baggage. */
+    Head(PassingHeads passing, IncomingCalls.Incoming call, CallChain chain, Baggage baggage, long nowNanos) {
+        super(call.segment.id, nowNanos);
+        this.passing = passing;
+        this.chain = chain;
+        this.baggage = baggage;
+        hasTravelled = Settling.hasTravelled(call.journey);
+        caller = call.caller;
+        op = call.op;
+        delayMillis = 0;
+        hop = call.hop;
+        depth = call.depth;
+        ref = call.ref;
+        payload = Reply.EMPTY;
+        journey = call.journey;
+        deps = call.segment.deps();
+        writtenShard = call.segment.writtenShard();
+        openedNanos = nowNanos;
     }
 
     /** As its segment would have them. */

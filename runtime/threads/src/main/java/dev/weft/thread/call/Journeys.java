@@ -2,6 +2,8 @@ package dev.weft.thread.call;
 
 import dev.weft.RefusedError;
 import dev.weft.inspect.MethodName;
+import dev.weft.loop.Loop;
+import dev.weft.model.ThreadId;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.api.Tails;
 import dev.weft.thread.base.Limits;
@@ -59,6 +61,11 @@ public final class Journeys {
     /** The same for an unlisted head, which has none of what else keeps a frame. */
     static boolean letFrameLeave(Head head) {
         return hasRoomForTail(head.journey, head.depth) && head.baggage.passed().size() < MOST_PASSED;
+    }
+
+    /** The same for a frame that is attempted. Its attempt knows its holds. */
+    static boolean letAttemptLeave(Incoming call) {
+        return hasRoomForTail(call.journey, call.depth) && mayTravel(call.segment);
     }
 
     private static boolean hasRoomForTail(@Nullable Journey journey, int depth) {
@@ -165,25 +172,39 @@ public final class Journeys {
         Frame below = segment.coverFrame();
         try {
             Tails.Ending ending = app.invoking().tails().answer(segment, outcomeOf(app, reply));
-            List<Tail> tails = Tail.readAll(journey.tails());
-            MethodName[] methods = new MethodName[tails.size()];
-            long[] nanos = new long[methods.length + 1];
-            nanos[0] = local.loop.nanoTime();
-            for (int i = 0; i < methods.length; i++) {
-                Tail tail = tails.get(i);
-                methods[i] = ending.finish(tail.object(), tail.frame());
-                nanos[i + 1] = local.loop.nanoTime();
-            }
+            Finished finished = finish(local.loop, journey, ending);
             try (var _ = local.loop.lock()) {
-                for (int i = 0; i < methods.length; i++) {
-                    Tail tail = tails.get(i);
-                    long left = journey.beganNanos + tail.leftNanos();
-                    meters.finished(segment, methods[i], tail, left - tail.nanos(), nanos[i + 1], nanos[i] - left);
-                }
+                count(segment.id, journey, finished);
             }
             return Reply.done(ending.reply());
         } finally {
             ThreadSegment.uncover(below);
+        }
+    }
+
+    /** @param nanos when the first began to run, and when each had ended */
+    record Finished(List<Tail> tails, MethodName[] methods, long[] nanos) {}
+
+    static Finished finish(Loop loop, Journey journey, Tails.Ending ending) {
+        List<Tail> tails = Tail.readAll(journey.tails());
+        MethodName[] methods = new MethodName[tails.size()];
+        long[] nanos = new long[methods.length + 1];
+        nanos[0] = loop.nanoTime();
+        for (int i = 0; i < methods.length; i++) {
+            Tail tail = tails.get(i);
+            methods[i] = ending.finish(tail.object(), tail.frame());
+            nanos[i + 1] = loop.nanoTime();
+        }
+        return new Finished(tails, methods, nanos);
+    }
+
+    /** Times the methods of the finished tails. Under the lock. */
+    void count(ThreadId thread, Journey journey, Finished finished) {
+        long[] nanos = finished.nanos;
+        for (int i = 0; i < finished.methods.length; i++) {
+            Tail tail = finished.tails.get(i);
+            long left = journey.beganNanos + tail.leftNanos();
+            meters.finished(thread, finished.methods[i], tail, left - tail.nanos(), nanos[i + 1], nanos[i] - left);
         }
     }
 

@@ -303,6 +303,11 @@ public final class LargeTransfers {
         return reply.payload().length > 0 || op != Op.INVOKE ? reply : new Reply(reply.kind(), join(segment));
     }
 
+    /** Whether no part of the reply has come ahead of it. */
+    boolean isWhole(ThreadId thread, Reply reply) {
+        return reply.payload().length > 0 || !received.containsKey(thread);
+    }
+
     private byte[] join(ThreadSegment segment) {
         Receiving value;
         try (var _ = loop.lock()) {

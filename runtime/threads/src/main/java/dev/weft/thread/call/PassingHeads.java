@@ -1,12 +1,12 @@
 package dev.weft.thread.call;
 
-import dev.weft.model.Ref;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.head.Journey;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.metrics.Meters;
 import dev.weft.thread.records.RecordSets;
+import dev.weft.thread.state.Attempt.Ending;
 import dev.weft.thread.state.ThreadSegments;
 import dev.weft.thread.state.UnlistedHeads;
 import java.util.Objects;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the calls that need no segment; see {@code docs/internals/brief-visits.md}. A {@link Head} waits for its turn unlisted, tries its
- * call as a {@link BriefVisit}, and leaves with the reply or with its frame's last call.
+ * call as a {@link BriefVisit}, and leaves with the reply or with its frame's last call. It is listed if its frame {@linkplain RestingFrames stays}.
  *
  * <p>Invariant: all that an unlisted head does, it does within one hold of the lock, in which it was {@linkplain HeadMoves#letsPass let
  * pass}. Between two such holds it is like a call on its way, so it can be {@linkplain #list listed} at any time.
@@ -31,7 +31,8 @@ public final class PassingHeads {
     private final Lobby lobby;
     private final Meters meters;
     private final ClassLoader loader;
-    private final Attaching attaching;
+    private final RestingFrames resting;
+    final Attaching attaching;
 
     public PassingHeads(
             LocalMember local,
@@ -44,7 +45,9 @@ public final class PassingHeads {
             IncomingCalls incoming,
             Lobby lobby,
             Meters meters,
+            RestingFrames resting,
             ClassLoader loader) {
+        this.resting = resting;
         this.local = local;
         this.unlisted = segments.unlisted;
         this.sets = sets;
@@ -79,7 +82,7 @@ public final class PassingHeads {
             return false;
         }
         head.shard = head.ref.shard(shards);
-        head.call = visits.maybeCall(head.ref, head.shard, head.payload);
+        head.call = visits.maybeCall(head.ref, head.shard, head.payload, head.behind);
         return head.call != null;
     }
 
@@ -97,27 +100,40 @@ public final class PassingHeads {
     /** The head's job. Returns whether the Java thread is as good as new. */
     boolean run(Head head) {
         Thread own = Visits.beginJob(loader);
-        BriefVisit visit;
+        boolean isOpen;
         try (var _ = local.loop.lock()) {
-            visit = head.isOver ? null : open(head);
+            isOpen = !head.isOver && open(head) != null;
         }
+        if (isOpen) {
+            runVisits(head);
+        }
+        return Visits.isAsGoodAsNew(own);
+    }
+
+    /** Runs the head's open visit, and each that follows it here. Without the lock: only the calling thread sets the head's visit. */
+    void runVisits(Head head) {
+        BriefVisit visit = head.visit;
         while (visit != null) {
-            visit.run(Journeys.letFrameLeave(head));
+            visit.run();
             try (var _ = local.loop.lock()) {
                 visit = close(head, visit);
             }
         }
-        return Visits.isAsGoodAsNew(own);
     }
 
     /** Null if the head has been listed instead. */
     private @Nullable BriefVisit open(Head head) {
         head.openedNanos = local.loop.heldNanos();
-        head.visit = visits.maybeOpen(Objects.requireNonNull(head.call), head.ref, head.shard, head.payload, head.deps);
-        if (head.visit == null) {
+        BriefVisit visit = visits.maybeOpen(
+                Objects.requireNonNull(head.call), head.ref, head.shard, head.payload, head.deps, head.behind);
+        head.visit = visit;
+        if (visit == null) {
             giveUp(head);
+        } else {
+            visit.journey = head.journey;
+            visit.allow(Journeys.letFrameLeave(head), RestingFrames.mayStay(head));
         }
-        return head.visit;
+        return visit;
     }
 
     private void giveUp(Head head) {
@@ -128,59 +144,90 @@ public final class PassingHeads {
 
     /** Gives the visit that is to follow here, if there is one. */
     private @Nullable BriefVisit close(Head head, BriefVisit visit) {
-        if (!head.isOver && (attaching.isDue() || !heads.letsPass(head))) {
+        if (!head.isOver
+                && (attaching.isDue() || !heads.letsPass(head) || (visit.stays() && !RestingFrames.mayStay(head)))) {
             giveUp(head);
         }
-        BriefVisit.Ending ending = visit.close();
         head.visit = null;
-        if (ending == BriefVisit.Ending.NEEDS_THREAD) {
+        if (!head.isOver && visit.stays()) {
+            end(head);
+            resting.begin(head, visit);
+            return null;
+        }
+        Ending ending = visit.close();
+        if (ending == Ending.NEEDS_THREAD) {
             giveUp(head);
             return null;
         }
-        head.deps = visit.deps();
+        head.deps = visit.deps;
         if (visit.hasWritten()) {
             head.writtenShard = head.shard;
         }
-        if (ending == BriefVisit.Ending.LEFT) {
-            return goOn(head, visit);
+        meters.served(head.thread, head.ref, ending == Ending.LEFT ? null : visit.method(), head.openedNanos);
+        if (ending == Ending.LEFT) {
+            long now = local.loop.heldNanos();
+            head.journey = Journeys.addTail(head, visit.rest(), now - head.openedNanos, now);
         }
-        meters.served(head.thread, head.ref, visit.method(), head.openedNanos);
-        head.reply = Reply.done(visit.reply());
-        leave(head, head.caller);
+        takeOutcome(head, visit);
+        return goOn(head);
+    }
+
+    /** The head has just left its segment, since its frame has ended in that visit. Gives the one that is to follow here, if there is one. */
+    @Nullable
+    BriefVisit takeOver(Head head, BriefVisit ended) {
+        takeOutcome(head, ended);
+        unlisted.add(head);
+        if (!heads.mayStayUnlisted(head) || !heads.letsPass(head)) {
+            giveUp(head);
+            return null;
+        }
+        return goOn(head);
+    }
+
+    /** The frame has its reply. Or it has left, and its last call takes the place of its own. */
+    private void takeOutcome(Head head, BriefVisit ended) {
+        if (ended.ending() == Ending.LEFT) {
+            head.ref = ended.target();
+            head.payload = ended.nextRequest();
+            head.depth++;
+            return;
+        }
+        head.reply = Reply.done(ended.reply());
+        if (ended.finished != null) {
+            Journey journey = Objects.requireNonNull(head.journey);
+            journeys.count(head.thread, journey, ended.finished);
+            journey.dropTails();
+        }
+    }
+
+    private @Nullable BriefVisit goOn(Head head) {
+        long to = head.reply != null ? head.caller : owners.guess(head.ref, head.chain);
+        if (head.reply == null && to == local.self && mayTry(head)) {
+            return open(head);
+        }
+        leave(head, to);
         return null;
     }
 
-    /** The frame has left, and its last call takes the place of its own. */
-    private @Nullable BriefVisit goOn(Head head, BriefVisit ended) {
-        meters.served(head.thread, head.ref, null, head.openedNanos);
-        long now = local.loop.heldNanos();
-        Journey journey = Journeys.addTail(head, ended.rest(), now - head.openedNanos, now);
-        Ref target = ended.target();
-        head.journey = journey;
-        head.ref = target;
-        head.payload = ended.nextRequest();
-        head.depth++;
-        long owner = owners.guess(target, head.chain);
-        if (owner == local.self && mayTry(head)) {
-            return open(head);
-        }
-        leave(head, owner);
-        return null;
+    private void end(Head head) {
+        unlisted.remove(head);
+        head.isOver = true;
     }
 
     /** Sends the head to that member with its reply or its call, or has it wait for its saves first. Comes in a hold in which it was let pass. */
     private void leave(Head head, long to) {
         Reply reply = head.reply;
         Journey journey = head.journey;
-        boolean canGo = reply != null ? journey == null : to != 0 && to != local.self && journeys.canFinishOn(to);
+        boolean canGo = reply != null
+                ? journey == null || journey.tails().length == 0
+                : to != 0 && to != local.self && journeys.canFinishOn(to);
         if (!canGo || attaching.isDue()) {
             giveUp(head);
         } else if (!heads.mayLeave(head, to)) {
             head.awaitsSave = true;
             sets.save(head.deps, () -> saved(head));
         } else {
-            unlisted.remove(head);
-            head.isOver = true;
+            end(head);
             if (reply != null) {
                 heads.answer(head, reply);
             } else if (journey != null) {

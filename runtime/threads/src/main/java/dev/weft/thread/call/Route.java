@@ -152,7 +152,8 @@ class Route extends PendingCall {
         return owner;
     }
 
-    final boolean isHere() {
+    @Override
+    public boolean isHere() {
         return owner == segment.member();
     }
 

@@ -116,6 +116,11 @@ public final class Settling {
         return arrival;
     }
 
+    /** Whether the journey has begun on another member. */
+    static boolean hasTravelled(@Nullable Journey journey) {
+        return journey instanceof Arrival;
+    }
+
     /** The head takes the call away. */
     void left(Journey journey) {
         if (journey instanceof Arrival arrival && (arrival.older != null || arrival == oldest)) {

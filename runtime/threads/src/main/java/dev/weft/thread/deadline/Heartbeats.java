@@ -152,6 +152,12 @@ public final class Heartbeats {
                 : -1;
     }
 
+    /** The same step for a segment whose frame is attempted. Gives false if that needs a thread. */
+    public boolean letsPass(ThreadSegment segment) {
+        long now = local.loop.heldNanos();
+        return vouchers.letPass(segment, now) && local.membership.leasedAt(now) && !hasMetAPause(segment);
+    }
+
     /** The head has tried a step, and so may have parked in the runtime or gone on. */
     public void stepped(ThreadSegment segment) {
         activateIfOwn(segment);

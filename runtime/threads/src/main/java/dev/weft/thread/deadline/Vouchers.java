@@ -122,6 +122,12 @@ public final class Vouchers {
         return local.membership.nanosUntil(vouchedUntil, now) >= RENEW_AT_ONCE_BELOW_NANOS;
     }
 
+    /** The same for a segment whose frame is attempted. */
+    boolean letPass(ThreadSegment segment, long now) {
+        expire();
+        return !segment.hasVoucherLapsed() && segment.coveredNanosLeft(now) >= RENEW_AT_ONCE_BELOW_NANOS;
+    }
+
     private void answered(long origin, Vouched answer) {
         long now = local.loop.heldNanos();
         long[] triples = answer.triples();

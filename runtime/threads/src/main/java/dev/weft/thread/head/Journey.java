@@ -1,6 +1,7 @@
 package dev.weft.thread.head;
 
 import dev.weft.thread.message.Tail;
+import dev.weft.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,11 @@ public class Journey {
 
     public final byte[] tails() {
         return tails;
+    }
+
+    /** Its tails have had the reply. */
+    public final void dropTails() {
+        tails = Bytes.NONE;
     }
 
     /** Makes it the innermost. */

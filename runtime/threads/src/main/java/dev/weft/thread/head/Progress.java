@@ -124,6 +124,11 @@ public class Progress {
         return isQuiet ? (int) (counted / Limits.MILLI) : -1;
     }
 
+    /** The count of a head that leaves its segment, and then passes the same member. That is no hop. */
+    public static int beforePassing(int countedMillis) {
+        return (int) Math.max(0, countedMillis - HOP_NANOS / Limits.MILLI);
+    }
+
     public final void progressArrives(int countedMillis, Activity next, long now) {
         countedNanos = countedMillis * Limits.MILLI + HOP_NANOS;
         activity = next;

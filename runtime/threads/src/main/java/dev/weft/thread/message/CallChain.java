@@ -163,6 +163,15 @@ public final class CallChain implements Writable {
         return index < 0 ? 0 : member(index);
     }
 
+    /** How often the thread has entered the monitor. */
+    public int entriesOf(long monitor) {
+        int count = 0;
+        for (int i = 0; i < size; i++) {
+            count += monitor(i) == monitor ? 1 : 0;
+        }
+        return count;
+    }
+
     public boolean holdsTwice(long monitor) {
         int index = find(monitor, size);
         return index >= 0 && isReentry(index);

@@ -93,14 +93,18 @@ public final class Meters {
     /** An operation that the frame asked for at that time is over. For its own thread, without the lock. */
     public void returned(@Nullable Frame frame, Op op, long sinceNanos) {
         if (frame != null) {
-            long nanos = local.loop.nanoTime() - sinceNanos;
-            if (op == Op.ENTER) {
-                frame.queued(nanos);
-            } else if (op == Op.WAIT) {
-                frame.waited(nanos);
-            } else {
-                frame.calledOnward(nanos);
-            }
+            took(frame, op, local.loop.nanoTime() - sinceNanos);
+        }
+    }
+
+    /** The same for one that has taken that long. */
+    public static void took(Frame frame, Op op, long nanos) {
+        if (op == Op.ENTER) {
+            frame.queued(nanos);
+        } else if (op == Op.WAIT) {
+            frame.waited(nanos);
+        } else {
+            frame.calledOnward(nanos);
         }
     }
 
@@ -147,11 +151,11 @@ public final class Meters {
 
     /** A frame that had left its object has ended here. Its call was away for that long. */
     public void finished(
-            ThreadSegment segment, MethodName method, Tail tail, long sinceNanos, long endNanos, long awayNanos) {
+            ThreadId thread, MethodName method, Tail tail, long sinceNanos, long endNanos, long awayNanos) {
         methods.add(
                 method,
                 tail.object(),
-                segment.id,
+                thread,
                 sinceNanos,
                 endNanos,
                 tail.onwardNanos() + awayNanos,

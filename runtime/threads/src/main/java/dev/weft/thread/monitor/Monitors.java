@@ -257,6 +257,22 @@ public final class Monitors {
             return interrupted;
         }
 
+        /** Whether the waiter could go on at once: it has been given the monitor, or an interrupt or its limit has come while that is free. */
+        public boolean isOver() {
+            return segment.place().isWaiting()
+                    ? resident.holder() == null && (timedOut || segment.isInterrupted())
+                    : resident.holder() == segment && !segment.isInterrupted();
+        }
+
+        /** In place of {@link Monitors#await}, for a wait that {@link #isOver}. An attempt has run what follows it, and has had its interrupt. */
+        public void skip() {
+            segment.setReleasedMonitor(null);
+            segment.clearInterrupt();
+            if (timer != null) {
+                timer.cancel();
+            }
+        }
+
         private void standInLine() {
             begun = true;
             segment.setReleasedMonitor(resident);
@@ -398,10 +414,15 @@ public final class Monitors {
         resident.transferHold(from, to);
     }
 
-    private void grant(ThreadSegment segment, ResidentObject resident) {
+    /** The monitor is free, no stuck thread has it, and the segment needs no waking. */
+    public void takeFree(ThreadSegment segment, ResidentObject resident) {
         residents.use(resident);
         resident.beginHold(segment);
         resident.holdBegun();
+    }
+
+    private void grant(ThreadSegment segment, ResidentObject resident) {
+        takeFree(segment, resident);
         segment.wake();
         DeadWaiter waiter = segment.death() == null ? null : deadWaiters.get(segment);
         if (waiter != null) {

@@ -123,7 +123,11 @@ public final class ResidentObjects {
     }
 
     public ResidentObject open(Ref ref, int shard) {
-        byte[] state = stored(ref, shard, Integer.MAX_VALUE);
+        return open(ref, shard, stored(ref, shard, Integer.MAX_VALUE));
+    }
+
+    /** The same, for a caller that knows what the key holds. */
+    public ResidentObject open(Ref ref, int shard, byte @Nullable [] state) {
         ResidentObject resident = new ResidentObject(ref, shard, local.shards().term(shard), state);
         resident.setDeps(left.take(ref, shard));
         if (shard >= counts.length) {

@@ -12,8 +12,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One call's run on a private body, by a Java thread that is no logical thread; see {@code docs/internals/brief-visits.md}. This class is
- * what the application's side sees of it. Only that thread uses it, unless a method says otherwise.
+ * One <em>stretch</em> of a call, run on a private body by a Java thread that is no logical thread; see {@code docs/internals/brief-visits.md}.
+ * A stretch begins with the method or where that has unwound, and ends with it or where it next unwinds. This class is what the
+ * application's side sees of it. Only that thread uses it, unless a method says otherwise.
  *
  * <p>Invariant: an attempt changes nothing but its own body, and so may be thrown away at any moment. Woven code asks for its thread's
  * segment before each step that has any other effect. That question {@linkplain #endIfRunning ends the attempt}.
@@ -28,6 +29,38 @@ public abstract class Attempt {
         }
     }
 
+    public enum Ending {
+        /** Nothing has happened. The same stretch must run on a thread. */
+        NEEDS_THREAD,
+        /** The method has returned or thrown; see {@link #reply}. */
+        RETURNED,
+        /** The frame has left with its last call; see {@link #target}, {@link #nextRequest} and {@link #rest}. */
+        LEFT,
+        /** The frame has unwound at a call, which is yet to be made; see {@link #target} and {@link #nextRequest}. */
+        CALLS,
+        /** The frame has unwound in a wait on its object; see {@link #waitNanos}. */
+        WAITS
+    }
+
+    /**
+     * An unwound frame whose call or wait is over, as it was when the attempt began. Its values are its own still, and must not be changed.
+     *
+     * @param copy see {@link Frame#copyOfLocals}
+     * @param target what it has called
+     * @param reply that of the call
+     * @param isInterrupted whether an interrupt has ended the wait
+     */
+    public record Resumed(
+            Frame frame,
+            Object code,
+            long path,
+            FrameStack.CallSite site,
+            SavedLocals locals,
+            byte[] copy,
+            Ref target,
+            byte[] reply,
+            boolean isInterrupted) {}
+
     private static final int SLOTS = 256;
     private static final int MOST_SLICES = 2;
 
@@ -38,6 +71,7 @@ public abstract class Attempt {
 
     public final Ref ref;
 
+    /** The request is empty unless the stretch begins its method. The state has the changes of the thread's own hold. */
     @SuppressWarnings("MutablePublicArray") // nobody changes either
     public final byte[] request, state;
 
@@ -54,7 +88,9 @@ public abstract class Attempt {
     private long releasedFields;
 
     private @Nullable Thread thread;
+    private @Nullable Resumed resumed;
     private boolean mayLeave;
+    private boolean mayStay;
     private boolean isAside;
     private boolean isLost;
     private int slices;
@@ -62,16 +98,34 @@ public abstract class Attempt {
     /** Set by another thread, which has raised {@link Attention}. */
     private volatile boolean isDropped;
 
+    /** How many entries the thread's call chain has for the monitor. */
     private int holds;
+
+    /** The first of those is the method's own, which is synchronized. */
+    private boolean ownsHold;
+
     private boolean hasHeld;
+    private boolean hasReleased;
     private int notifications;
     private @Nullable Draft draft;
 
-    /** The reply, or else the request of the frame's last call. Null until the method has ended. */
+    /** See {@link #liveState}. */
+    private byte @Nullable [] live;
+
+    private Ending ending = Ending.NEEDS_THREAD;
+
+    /** The reply, or else the request of the call at which the frame has unwound. */
     private byte @Nullable [] outcome;
 
     private @Nullable Ref target;
+
+    /** What is left of a frame that has left, or else {@link #copyOfLocals}. */
     private byte @Nullable [] rest;
+
+    private long waitNanos;
+
+    /** The frame that has left another object, and is being rewound. */
+    private @Nullable Frame tail;
 
     /** @param body one that has that state and that nothing else refers to, or null if it must be loaded */
     protected Attempt(Ref ref, byte[] request, byte[] state, @Nullable Object body, boolean keepsBody) {
@@ -118,8 +172,27 @@ public abstract class Attempt {
 
     // Its beginning and end
 
-    protected final void allowLeaving(boolean frameMayLeave) {
-        mayLeave = frameMayLeave;
+    /** Whether the thread would let the frame leave with its last call, and whether it would let it unwind and stay. */
+    public final void allow(boolean leaving, boolean staying) {
+        mayLeave = leaving;
+        mayStay = staying;
+    }
+
+    /** The thread has entered the monitor so often already. */
+    protected final void inheritHolds(int count) {
+        holds = count;
+        hasHeld = count > 0;
+    }
+
+    /** The stretch goes on where that frame has unwound. */
+    protected final void resume(Resumed from, boolean methodOwnsHold) {
+        resumed = from;
+        ownsHold = methodOwnsHold;
+    }
+
+    /** Null if the stretch begins its method. */
+    public final @Nullable Resumed resumed() {
+        return resumed;
     }
 
     /** Makes it the calling thread's {@link #current} one. False if that cannot be. Otherwise {@link #finish} must follow. */
@@ -153,9 +226,13 @@ public abstract class Attempt {
         return new Over();
     }
 
-    /** Whether its method has run to an end that may count. */
-    public final boolean hasEnded() {
-        return outcome != null && !isLost;
+    public final Ending ending() {
+        return isLost ? Ending.NEEDS_THREAD : ending;
+    }
+
+    /** Whether its frame stays in the object, unwound. */
+    public final boolean stays() {
+        return ending() == Ending.CALLS || ending() == Ending.WAITS;
     }
 
     public final boolean tookLong() {
@@ -191,16 +268,39 @@ public abstract class Attempt {
         }
     }
 
-    // The object's own monitor. It is free, since nobody else is in the body.
+    // The object's own monitor. No other thread has it, since nobody else is in the body.
 
     public final void enter() {
         holds++;
         hasHeld = true;
     }
 
-    /** The outermost exit encodes the state, so that what a release would refuse ends the attempt there. */
     public final void exit() {
-        if (--holds == 0 && frame.touched() != 0) {
+        if (--holds == 0) {
+            release();
+        }
+    }
+
+    /** A synchronized method begins. One that re-enters counts for nothing, as in a frame of its thread's. */
+    public final void enterMethod() {
+        if (holds == 0) {
+            enter();
+            ownsHold = true;
+        }
+    }
+
+    /** The method is over, and its outcome has been copied. */
+    public final void exitMethod() {
+        if (ownsHold) {
+            ownsHold = false;
+            exit();
+        }
+    }
+
+    /** It encodes the state, so that what a release would refuse ends the attempt there. */
+    private void release() {
+        hasReleased = true;
+        if (frame.touched() != 0) {
             Draft saved = maybeDraft();
             if (saved == null) {
                 throw giveUp();
@@ -215,7 +315,15 @@ public abstract class Attempt {
     protected abstract @Nullable Draft maybeDraft();
 
     public final boolean holdsMonitor() {
-        return holds > 0;
+        return holds > 0 && ending != Ending.WAITS;
+    }
+
+    public final int holds() {
+        return holds;
+    }
+
+    public final boolean ownsHold() {
+        return ownsHold;
     }
 
     /** The waiters hear of it once the attempt is kept. */
@@ -235,6 +343,28 @@ public abstract class Attempt {
     /** A release has left the body in that state. */
     public final void released(Draft saved) {
         draft = saved;
+        hasReleased = true;
+    }
+
+    public final boolean hasReleased() {
+        return hasReleased;
+    }
+
+    /** The state as of the last release, or else of its beginning. */
+    public final byte[] releasedState() {
+        return draft == null ? state : draft.state();
+    }
+
+    /** For a stretch that is over: the state with the changes of a hold that goes on. Null if only a thread could encode that. */
+    public final byte @Nullable [] liveState() {
+        if (!holdsMonitor() || frame.touched() == 0) {
+            return releasedState();
+        }
+        if (live == null) {
+            Draft unreleased = maybeDraft();
+            live = unreleased == null ? null : unreleased.state();
+        }
+        return live;
     }
 
     /** Null if no release may have changed the state. */
@@ -257,25 +387,68 @@ public abstract class Attempt {
         return releasedFields | frame.fresh() | frame.readOnly | frame.read;
     }
 
-    // How its method has ended
+    // How it ends
 
     public final boolean mayLeave() {
         return mayLeave && holds == 0;
     }
 
-    public final void returned(byte[] reply) {
-        outcome = reply;
+    public final boolean mayStay() {
+        return mayStay;
+    }
+
+    /** The frame is about to unwind at that call. Either {@link #left} or {@link #unwound} must follow. */
+    public final void calls(Ref callee, byte[] nextRequest) {
+        target = callee;
+        outcome = nextRequest;
+    }
+
+    /** The frame releases the monitor, and is about to unwind in a wait with that limit, or 0 for none. {@link #unwound} must follow. */
+    public final void waits(long nanos) {
+        release();
+        waitNanos = nanos;
+    }
+
+    /** The frame has unwound, and is to stay. */
+    public final void unwound(byte @Nullable [] copyOfLocals) {
+        rest = copyOfLocals;
+        ending = !mayStay ? Ending.NEEDS_THREAD : target == null ? Ending.WAITS : Ending.CALLS;
     }
 
     /** The frame has ended at its last call, and the rest of it is in those bytes. */
-    public final void left(Ref callee, byte[] nextRequest, byte[] restOfFrame) {
-        target = callee;
-        outcome = nextRequest;
+    public final void left(byte[] restOfFrame) {
         rest = restOfFrame;
+        ending = Ending.LEFT;
     }
 
-    public final boolean hasLeft() {
-        return target != null;
+    public final void returned(byte[] reply) {
+        outcome = reply;
+        ending = Ending.RETURNED;
+    }
+
+    /** Gives the reply to the call's tails, if it has any. Without this they are finished on a thread. */
+    public abstract void finishTails();
+
+    public final @Nullable Frame tail() {
+        return tail;
+    }
+
+    public final void setTail(@Nullable Frame rewinding) {
+        tail = rewinding;
+    }
+
+    /** Whether the method is over, so that only tails still run. */
+    public final boolean hasReturned() {
+        return ending == Ending.RETURNED;
+    }
+
+    public final long waitNanos() {
+        return waitNanos;
+    }
+
+    /** See {@link Frame#copyOfLocals}. */
+    final byte @Nullable [] copyOfLocals() {
+        return rest;
     }
 
     @SuppressWarnings("NullAway") // these four are for the endings that have them

@@ -38,6 +38,9 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
     /** The call may hold a part that it only reads, and read it again with no further mark. */
     public boolean keepsPart;
 
+    /** The call has read or assigned a field whose value is an immutable object. Code can still compare that by identity. */
+    public boolean keepsValue;
+
     /** Fields reached before the last save. A local variable may still lead into them. */
     private long aliased;
 
@@ -165,6 +168,25 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
         return true;
     }
 
+    /** Takes on the marks of an attempt that has run in the call's place. If that has released, all earlier changes are saved. */
+    public final void addMarksOf(Attempt attempt) {
+        FrameMarks tried = attempt.frame;
+        if (attempt.hasReleased()) {
+            markSaved();
+        }
+        long parts = tried.reached | tried.aliased;
+        written |= tried.written;
+        reached |= tried.reached;
+        aliased |= tried.aliased;
+        walked |= tried.walked;
+        filled |= tried.filled;
+        readOnly |= tried.readOnly | parts;
+        read |= tried.read;
+        hasRead |= tried.hasRead;
+        hasReadUnmarked |= tried.hasReadUnmarked;
+        keepsPart |= tried.keepsPart || parts != 0;
+    }
+
     // Clearing them
 
     /** The call has exchanged dependencies with its object, which covers all that it has read. */
@@ -258,5 +280,10 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
     /** Whether a local variable may hold anything of the state. */
     public final boolean hasUsedState() {
         return hasReadUnmarked || keepsPart || (touched() | aliased | readOnly | read) != 0;
+    }
+
+    /** Whether a local variable may hold an object that the state has too. */
+    public final boolean mayShareObjects() {
+        return keepsValue || keepsPart || (reached | aliased) != 0;
     }
 }

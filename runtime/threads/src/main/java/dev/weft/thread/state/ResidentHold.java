@@ -15,6 +15,13 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
     private long heldTouched;
     private boolean holdIsExposed;
     private boolean holdIsVoid;
+
+    /** The holder has run no code under this hold. */
+    private boolean isHoldNew;
+
+    /** Null unless an attempt has encoded the body with the hold's changes, and no thread has run in it since. */
+    private byte @Nullable [] heldState;
+
     private long abandoned;
     private long ofRefusedResults;
     private volatile @Nullable SharedHold sharedHold;
@@ -42,6 +49,7 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
     /** The holder has run no code under this hold yet. */
     public final void holdBegun() {
         holdIsExposed = false;
+        isHoldNew = true;
         forgetTakeBacks();
         holdMovedParts();
     }
@@ -62,6 +70,7 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
     /** That thread begins to undo a hold, which is its own unless it constructs the object. */
     public final void beginUndoingHold(ThreadSegment undoer) {
         holdIsVoid = holder == undoer;
+        setHeldState(null);
         List<Runnable> all = takeBacks;
         if (holdIsVoid && all != null) {
             takeBacks = null;
@@ -95,6 +104,7 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
 
     /** The segment has just freed the monitor. */
     final void holdEnded(ThreadSegment segment) {
+        setHeldState(null);
         kept = null;
         heldTouched = 0;
         abandoned = 0;
@@ -126,6 +136,25 @@ public abstract sealed class ResidentHold extends Monitor permits ResidentBody {
                 heldTouched = Frame.ALL_FIELDS;
             }
         }
+    }
+
+    // What attempts begin with
+
+    /** For an object that {@linkplain ResidentObject#hasOnlyItsHold has only its hold}, and in which nothing runs: its body as bytes, if those are known. */
+    public final byte @Nullable [] liveState() {
+        return holder == null || isHoldNew ? resident().state() : heldState;
+    }
+
+    /** The hold has left the body in that state so far, or with null, in one that nobody has encoded. */
+    public final void setHeldState(byte @Nullable [] state) {
+        isHoldNew = false;
+        heldState = state;
+    }
+
+    /** The segment has stopped running in the object. */
+    final void hasRun(ThreadSegment segment) {
+        isHoldNew &= holder != segment;
+        heldState = null;
     }
 
     // Its changes

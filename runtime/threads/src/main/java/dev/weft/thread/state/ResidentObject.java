@@ -234,6 +234,7 @@ public final class ResidentObject extends ResidentSaver {
         if (!isPlain()) {
             frames.stir();
         }
+        hasRun(segment);
         frames.deactivate(segment);
         if (!frames.hasActive()) {
             setRunningDeps(RecordSet.NONE);

@@ -21,4 +21,20 @@ public record SavedLocals(
 
     /** Marks a value that the weaver keeps in a local of its own, and that gives the application nothing. */
     public interface WeaversOwn {}
+
+    /** The same values, for methods that go on in another frame. Woven code keeps its frame in a variable. */
+    public SavedLocals movedTo(Frame to, Frame from) {
+        return new SavedLocals(
+                site,
+                number0,
+                number1,
+                object0 == from ? to : object0,
+                object1 == from ? to : object1,
+                next == null ? null : next.movedTo(to, from));
+    }
+
+    /** Whether the value is one that the application can use. */
+    public static boolean isApplications(@Nullable Object value) {
+        return !(value == null || value instanceof Frame || value instanceof WeaversOwn);
+    }
 }

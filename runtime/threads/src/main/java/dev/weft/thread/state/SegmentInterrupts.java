@@ -76,7 +76,7 @@ public abstract sealed class SegmentInterrupts extends SegmentDeps implements So
     }
 
     /** A thread goes first for as long as it has an interrupt to see, however often it waits in the runtime. */
-    final boolean isHurried() {
+    public final boolean isHurried() {
         return hurried || interrupted;
     }
 

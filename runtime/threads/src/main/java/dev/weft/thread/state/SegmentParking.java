@@ -134,6 +134,12 @@ public abstract sealed class SegmentParking extends SegmentActivity implements L
         }
     }
 
+    /** For a segment without a Java thread, whose frames attempts move on: it is as if one had parked in a step, and had then given it up. */
+    public final void rest() {
+        waiting = Wait.STEP;
+        woken = false;
+    }
+
     public final boolean wasWoken() {
         return woken;
     }

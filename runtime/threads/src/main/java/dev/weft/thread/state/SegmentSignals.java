@@ -136,6 +136,14 @@ public final class SegmentSignals extends Signals {
         return packed[URGENT] == 0 && (Bytes.i64(packed, LEFT) == 0 || nanosLeft(packed, local, 0) > PASSING_NANOS);
     }
 
+    /** The same for a segment whose frame is attempted. Nothing here may have needed the signals since the head brought them. */
+    public boolean mayPass() {
+        byte[] packed = unopened;
+        return packed != null
+                && packed[URGENT] == 0
+                && (baseNanos == NEVER || baseNanos - segment.loop().heldNanos() > PASSING_NANOS);
+    }
+
     /** Such a head leaves, after a stay of that long. */
     public static void pass(byte[] packed, LocalMember local, long stayNanos) {
         if (Bytes.i64(packed, LEFT) != 0) {

@@ -37,6 +37,9 @@ public final class ThreadSegment extends SegmentHead {
     /** It has a {@linkplain Loop#submit job} in the queue, which is to bring it a Java thread. */
     private boolean awaitsJob;
 
+    /** Null unless it awaits this in place of such a job. */
+    private @Nullable Trial trial;
+
     /** Its call waits in the {@code Lobby}. */
     private boolean isInLobby;
 
@@ -100,6 +103,7 @@ public final class ThreadSegment extends SegmentHead {
     public void attachThread(Thread runner) {
         thread = runner;
         awaitsJob = false;
+        trial = null;
         isInLobby = false;
     }
 
@@ -115,7 +119,26 @@ public final class ThreadSegment extends SegmentHead {
      */
     public boolean isDormant() {
         boolean waits = frame != null && incomingCall() == null && (!hasHead() || releasedMonitor() != null);
-        return isInLobby || (!awaitsJob && waits && diesUnseen());
+        return isInLobby || (!awaitsJob && trial == null && waits && diesUnseen());
+    }
+
+    /** Whether the living head is here with no Java thread, and has nothing that only such a thread could hold, show or act on. */
+    public boolean needsOnlyItsHead() {
+        return thread == null
+                && death == null
+                && hasHead()
+                && incomingCall() == null
+                && !keepsThread
+                && lifetime == null
+                && transaction == null
+                && locks == AppLocks.NONE
+                && !edits.isMade()
+                && (signals == null || signals.mayPass())
+                && remoteHolds == null
+                && binding() == 0
+                && context().length == 0
+                && !isInsideLoad()
+                && !hasLines();
     }
 
     public boolean isInLobby() {
@@ -208,6 +231,32 @@ public final class ThreadSegment extends SegmentHead {
 
     /** The head has work to do, and no Java thread. A job would wait behind those that this thread must overtake. */
     public void findThread(boolean overtakes) {
+        Trial earlier = trial;
+        boolean hasBegun = earlier != null && earlier.hasBegun();
+        if (earlier == null || hasBegun || overtakes) {
+            trial = frame == null || awaitsJob || hasBegun ? null : upcalls.maybeTry(this, overtakes);
+            if (trial == null) {
+                requireThread(overtakes);
+            }
+        }
+    }
+
+    public @Nullable Trial trial() {
+        return trial;
+    }
+
+    /** Its trial has been kept, and the frame has ended or waits again. */
+    public void trialKept() {
+        trial = null;
+    }
+
+    /** The head has work to do that no trial can. */
+    public void requireThread() {
+        trial = null;
+        requireThread(isHurried() || isUrgent());
+    }
+
+    private void requireThread(boolean overtakes) {
         isInLobby = false;
         if (overtakes) {
             upcalls.startThread(this);

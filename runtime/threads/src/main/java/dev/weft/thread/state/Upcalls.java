@@ -2,6 +2,7 @@ package dev.weft.thread.state;
 
 import dev.weft.model.ThreadId;
 import dev.weft.thread.change.ContainerUpdate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a {@link ThreadSegment} needs of the protocols that are built on top of it. The runtime's wiring passes each
@@ -17,6 +18,10 @@ public interface Upcalls {
 
     /** Queues a job that brings it one in its turn. The segment has the head. */
     void submitJob(ThreadSegment segment);
+
+    /** Queues a trial of the segment's innermost frame in place of either of those, or gives null. */
+    @Nullable
+    Trial maybeTry(ThreadSegment segment, boolean overtakes);
 
     /** The segment has a call and no frame. It is to {@linkplain ThreadSegment#findThread find a thread}, now or after a wait in the lobby. */
     void callAwaitsThread(ThreadSegment segment);

@@ -3,7 +3,7 @@ package dev.weft.thread.state;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The frames of a plain object that all wait without a stack, for a notification or for another object. Such a frame finds its body anew
+ * The frames of a plain object that all wait without a stack, for its monitor or for another object. Such a frame finds its body anew
  * when it is rewound. So an {@link Attempt}'s body can take the old one's place, if no frame has anything of that in hand. Under the lock.
  */
 public final class WaitingFrames {
@@ -12,44 +12,37 @@ public final class WaitingFrames {
 
     private WaitingFrames() {}
 
-    /** Whether such frames are the object's only users, and its monitor is free. */
-    public static boolean areAlone(ResidentObject resident) {
-        if (resident.holder != null || resident.frames.hasActive()) {
+    /** The part of {@link #areAlone} that needs no look at the frames. */
+    public static boolean mayBeAlone(ResidentObject resident, @Nullable ThreadSegment own) {
+        return (resident.holder == null || (resident.holder == own && resident.sharedHold() == null))
+                && !resident.frames.hasActive()
+                && resident.users() <= 2 * MOST;
+    }
+
+    /** Whether such frames are the object's only users, and its monitor is free or that segment's. */
+    public static boolean areAlone(ResidentObject resident, @Nullable ThreadSegment own) {
+        if (!mayBeAlone(resident, own)) {
             return false;
         }
-        int count = 0;
+        // A hold is a use of its own, and so is a wait.
+        int uses = resident.holder == null ? 0 : 1;
         for (Frame frame = resident.frames.first; frame != null; frame = frame.next) {
-            if (++count > MOST || !canChangeBodies(frame, resident.body())) {
+            if (!canChangeBodies(frame, resident.body())) {
                 return false;
             }
+            uses += frame.segment.releasedMonitor() == resident && frame.segment.frame == frame ? 2 : 1;
         }
-        // A wait is a use of its own.
-        return resident.users() == count + resident.waiterCount();
+        return resident.users() == uses;
     }
 
     private static boolean canChangeBodies(Frame frame, @Nullable Object body) {
         ThreadSegment segment = frame.segment;
-        if (segment.thread() != null
-                || segment.isDead()
-                || !frame.isUnwound()
-                || !frame.isOrdinary()
-                || frame.body != body) {
-            return false;
-        }
-        for (SavedLocals locals = frame.savedLocals(); locals != null; locals = locals.next()) {
-            if (!isApart(locals.object0()) || !isApart(locals.object1())) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    /** Any other value may be a part of the body, or lead to it, as a lambda or an inner object does. */
-    private static boolean isApart(@Nullable Object value) {
-        return value == null
-                || value instanceof String
-                || value instanceof Frame
-                || value instanceof SavedLocals.WeaversOwn;
+        return segment.thread() == null
+                && !segment.isDead()
+                && frame.isUnwound()
+                && frame.isOrdinary()
+                && frame.body == body
+                && frame.copyOfLocals() != null;
     }
 
     /** For an object that is idle, or whose frames {@link #areAlone}. */

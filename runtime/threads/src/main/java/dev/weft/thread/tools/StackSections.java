@@ -127,7 +127,7 @@ final class StackSections {
             }
             stack.addAll(frame.callSite().stack().reversed());
             stack.add(element(PERFORM));
-            stack.add(element(calls.pop().owner() == segment.member() ? RUN : WAIT));
+            stack.add(element(calls.pop().isHere() ? RUN : WAIT));
         }
         return stack;
     }

@@ -14,19 +14,19 @@ class BriefCallTest {
 
     @Test
     void aColdStartStopsNoAttempts() {
-        call.lost(16, true);
-        call.lost(16, true);
+        call.lost(false, 16, true);
+        call.lost(false, 16, true);
 
-        assertThat(call.isWorthAnAttempt()).isTrue();
+        assertThat(call.isWorthAnAttempt(false)).isTrue();
     }
 
     @Test
     void aMethodThatIsAlwaysLongIsSeldomAttempted() {
         int attempts = 0;
         for (int i = 0; i < 100_000; i++) {
-            if (call.isWorthAnAttempt()) {
+            if (call.isWorthAnAttempt(false)) {
                 attempts++;
-                call.lost(16, true);
+                call.lost(false, 16, true);
             }
         }
 

@@ -102,12 +102,12 @@ final class DeletionLog {
             Ref key = DeletedKeys.blockKey(type, hour, stamp);
             byte[] first = DeletedKeys.block(stamp, ref);
             open.put(type, new OpenBlock(key, hour, first.length, stamp));
-            var _ = leader.wrote(copy.put(key, first, 0, 0));
+            var _ = leader.wrote(key, copy.put(key, first, 0, 0));
         } else {
             byte[] end = DeletedKeys.nextNote(stamp, ref);
             int kept = block.length - Integer.BYTES;
             open.put(type, new OpenBlock(block.key, hour, kept + end.length, stamp));
-            var _ = leader.wrote(copy.patch(block.key, Patch.ofEnds(DeletedKeys.VERSION, kept, end), 0));
+            var _ = leader.wrote(block.key, copy.patch(block.key, Patch.ofEnds(DeletedKeys.VERSION, kept, end), 0));
         }
     }
 
@@ -155,7 +155,7 @@ final class DeletionLog {
             storeFollowed();
         }
         open.values().removeIf(each -> each.key.equals(block));
-        var _ = leader.wrote(replica.copy().write(block, null, 0, 0));
+        var _ = leader.wrote(block, replica.copy().write(block, null, 0, 0));
     }
 
     /** A cursor's age is counted in whole hours too, so one more is allowed. */
@@ -175,6 +175,8 @@ final class DeletionLog {
     }
 
     private void storeFollowed() {
-        var _ = leader.wrote(replica.copy().put(DeletedKeys.MARK, followed().toBytes(), 0, 0));
+        var _ = leader.wrote(
+                DeletedKeys.MARK,
+                replica.copy().put(DeletedKeys.MARK, followed().toBytes(), 0, 0));
     }
 }

@@ -125,7 +125,7 @@ final class OldVersions {
                     new OldValue(Objects.requireNonNull(job.replica.copy().view(ref)));
             List<Cause> causes = value.causes();
             if (causes.stream().map(Term::of).allMatch(cuts::containsKey)) {
-                var _ = job.leader.wrote(job.replica.copy().write(ref, value.settled(this::isLost), 0, 0));
+                var _ = job.leader.wrote(ref, job.replica.copy().write(ref, value.settled(this::isLost), 0, 0));
                 boolean wasVoid = causes.stream().anyMatch(this::isLost);
                 job.undone += wasVoid ? 1 : 0;
                 job.kept += wasVoid ? 0 : 1;

@@ -149,25 +149,25 @@ public final class Replicator implements Shards {
         if (value == null) {
             leader.service.deletions.note(ref);
         }
-        return leader.wrote(leader.replica.copy().write(ref, value, after, round));
+        return leader.wrote(ref, leader.replica.copy().write(ref, value, after, round));
     }
 
     @Override
     public byte[] edit(int shard, Ref ref, Edits edits, long round) {
         Leader leader = serving(shard);
-        return leader.wrote(leader.replica.copy().edit(ref, edits, round));
+        return leader.wrote(ref, leader.replica.copy().edit(ref, edits, round));
     }
 
     @Override
     public byte[] patch(int shard, Ref ref, byte[] patch, long round) {
         Leader leader = serving(shard);
-        return leader.wrote(leader.replica.copy().patch(ref, patch, round));
+        return leader.wrote(ref, leader.replica.copy().patch(ref, patch, round));
     }
 
     @Override
     public byte[] put(int shard, Ref ref, byte[] value, long after, long round) {
         Leader leader = serving(shard);
-        return leader.wrote(leader.replica.copy().put(ref, value, after, round));
+        return leader.wrote(ref, leader.replica.copy().put(ref, value, after, round));
     }
 
     @Override
@@ -230,7 +230,7 @@ public final class Replicator implements Shards {
 
     @Override
     public long changed(int shard, byte[] prefix, long since, long from, int effort, List<Ref> into) {
-        return serving(shard).replica.copy().changed(prefix, since, from, effort, into);
+        return serving(shard).recentKeys.changed(prefix, since, from, effort, into);
     }
 
     @Override
@@ -240,6 +240,7 @@ public final class Replicator implements Shards {
 
     @Override
     public long follow(int shard, String type) {
+        serving(shard).recentKeys.watch(Ref.prefix(type));
         return serving(shard).service.deletions.follow(type);
     }
 

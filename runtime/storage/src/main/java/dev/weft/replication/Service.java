@@ -98,8 +98,8 @@ final class Service {
     }
 
     private void open() {
-        stage = Stage.OPENING;
         deletions.noteRescued();
+        stage = Stage.OPENING;
         Opening opening = new Opening(replica.shard, replica.copy().guests().mark(), replica.cuts());
         openingStamp = leader.open(opening);
         leader.hurry();

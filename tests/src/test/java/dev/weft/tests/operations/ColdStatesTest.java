@@ -5,6 +5,8 @@ import static dev.weft.tests.harness.Promises.retrying;
 import static dev.weft.tests.harness.Promises.startMany;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.Change;
+import dev.weft.Feed;
 import dev.weft.OnTimer;
 import dev.weft.RefusedError;
 import dev.weft.Shared;
@@ -19,7 +21,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -104,9 +108,21 @@ class ColdStatesTest {
                             .sorted()
                             .toList()))
                     .isEqualTo(IntStream.range(0, FOLDERS).boxed().toList());
+            followAll();
             forEach(7, number -> folder(number).isRight(number));
             while (!retrying(reminder::hasRung)) {
                 Thread.sleep(100);
+            }
+        }
+
+        private static void followAll() throws InterruptedException {
+            try (Feed<Boolean> feed =
+                    Weft.changes(Folder.class, folder -> folder.isRight(Integer.parseInt(Weft.keyOf(folder))), null)) {
+                for (Set<String> seen = new HashSet<>(); seen.size() < FOLDERS; ) {
+                    List<Change<Boolean>> changes = feed.poll(Command.PATIENCE);
+                    assertThat(changes).isNotEmpty().allMatch(Change::value);
+                    changes.forEach(change -> seen.add(change.key()));
+                }
             }
         }
 

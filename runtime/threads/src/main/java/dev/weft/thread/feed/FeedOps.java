@@ -17,6 +17,7 @@ import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's side of a feed. It makes one page of the changes in its shards: it reads them, waits until they are saved, and shows them to the
- * application's {@link Viewer}. It remembers no reader, and no write does anything for one.
+ * application's {@link Viewer}. It remembers no reader, and no write waits for one.
  */
 public final class FeedOps {
     /** The request is a {@link #request}, and the reply a {@link FeedPage}. It goes to a node, so that no unserved shard holds up the others. */
@@ -42,6 +43,9 @@ public final class FeedOps {
 
     /** How long a shard that is slow to save holds up those that have saved. */
     private static final long PATIENCE_NANOS = 200 * Limits.MILLI;
+
+    /** How much longer a page that has nothing yet waits for states that are on disk. */
+    private static final long DISK_NANOS = 500 * Limits.MILLI;
 
     private final LocalMember local;
     private final Application app;
@@ -145,9 +149,16 @@ public final class FeedOps {
                 refusal = reader.begin(DeletedKeys.hour(nowMillis.getAsLong()));
             }
             if (refusal == null && !reader.isAtEnd()) {
-                room -= reader.readSome(room);
+                try {
+                    room -= reader.readSome(room, segment::wake);
+                } catch (UncheckedIOException _) {
+                    leftOut.put(reader, Outcome.ELSEWHERE); // the store fetches that value from another copy
+                    return true;
+                }
             }
-            return true;
+            return !reader.awaitsDisk()
+                    || room <= 0
+                    || segment.wakeAt(untilNanos + (room < PAGE_BYTES ? 0 : DISK_NANOS));
         }
 
         // Waiting

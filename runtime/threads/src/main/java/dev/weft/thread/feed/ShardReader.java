@@ -54,6 +54,7 @@ final class ShardReader {
     private long place;
     private long savedAtFirst;
     private long mustBeSaved;
+    private boolean awaitsDisk;
 
     /** Whether the class may have been written after {@link #since}. */
     private boolean hasNews;
@@ -115,8 +116,17 @@ final class ShardReader {
                 || (moment.stamp() <= last && itsTerm >= local.view().shards().salvagedBefore(shard));
     }
 
-    /** Reads a little, or about that many bytes if those are fewer. Returns how many it has read. */
-    int readSome(int room) {
+    /** Whether the last {@link #readSome} has stopped at a value that is on disk. */
+    boolean awaitsDisk() {
+        return awaitsDisk;
+    }
+
+    /**
+     * Reads a little, or about that many bytes if those are fewer. Returns how many it has read. It never stops among the keys of one place.
+     *
+     * @param fetched runs later if it {@link #awaitsDisk}, when it is time to go on
+     */
+    int readSome(int room, Runnable fetched) {
         Shards shards = local.shards();
         boolean inDeletions = place < Position.STATES;
         long first = inDeletions ? 0 : Position.STATES;
@@ -125,11 +135,19 @@ final class ShardReader {
                 + shards.changed(
                         shard, inDeletions ? DeletedKeys.prefix(type) : prefix, since, place - first, EFFORT, keys);
         int bytes = 0;
-        for (Ref key : keys) {
+        awaitsDisk = false;
+        for (int i = 0; i < keys.size(); i++) {
+            Ref key = keys.get(i);
             long at = first + Table.place(key);
-            if (bytes >= room && at != place) {
-                next = at;
-                break;
+            if (i == 0 || at != place) {
+                boolean isFull = i > 0 && bytes >= room;
+                awaitsDisk = !isFull
+                        && !shards.isAtHand(shard, key)
+                        && !shards.fetch(shard, keys.subList(i, keys.size()), fetched);
+                if (isFull || awaitsDisk) {
+                    next = at;
+                    break;
+                }
             }
             place = at;
             bytes += inDeletions ? readBlock(key) : readState(key);
@@ -176,8 +194,8 @@ final class ShardReader {
 
     /** An entry with no state is a transaction's that makes the object, and has not ended. */
     private boolean isGone(Ref key) {
-        In value = local.shards().view(shard, key);
-        return value == null || (Intent.isNext(value) && Intent.before(StoredValue.state(value)) == null);
+        int first = local.shards().firstByte(shard, key);
+        return first < 0 || (Intent.beginsWith(first) && Intent.before(StoredValue.state(stored(key))) == null);
     }
 
     private In stored(Ref key) {

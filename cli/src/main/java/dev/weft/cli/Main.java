@@ -41,6 +41,7 @@ import dev.weft.local.UserError;
 import dev.weft.loop.CompleterPatch;
 import dev.weft.loop.SocketPatch;
 import dev.weft.member.HeapKeeper;
+import dev.weft.member.HomeCore;
 import dev.weft.member.JvmPriorities;
 import dev.weft.membership.client.AdminException;
 import dev.weft.model.Address;
@@ -113,11 +114,11 @@ public final class Main {
 
     public static void main(String[] args) throws Throwable {
         HostNames.cacheBriefly();
-        JvmPriorities.lowerIfWanted();
         HeapKeeper.startIfWanted();
         if (args.length > 0 && RUN_APPLICATIONS.contains(args[0])) {
             prepareJdk();
         }
+        JvmPriorities.lowerIfWanted();
         CommandLine weft = commandLine(args);
         int code = weft.execute(args);
         CommandLine run = weft.getSubcommands().get("run");
@@ -138,6 +139,7 @@ public final class Main {
             JdkInternals.requireAll();
             SocketPatch.install();
             CompleterPatch.install();
+            HomeCore.prepareIfWanted();
         } catch (IllegalStateException e) {
             Console.say(String.valueOf(e.getMessage()));
             System.exit(1);

@@ -65,7 +65,7 @@ public final class Server {
         List<String> options = new ArrayList<>();
         // With the controllers and clients beside them, the nodes have less than a core each.
         if (nodes >= cores) {
-            options.add("-Dweft.crowded=true");
+            options.addAll(crowded(cores));
         }
         // A loop, a compiler and the collector's two threads would share it.
         if (coresEach < 2) {
@@ -76,6 +76,11 @@ public final class Server {
             options.add("-XX:TieredStopAtLevel=1");
         }
         return options;
+    }
+
+    /** Marks a member as crowded. The count lets it bind a thread to one core, with no change in what its application sees. */
+    public static List<String> crowded(int cores) {
+        return List.of("-Dweft.crowded=true", "-XX:ActiveProcessorCount=" + cores);
     }
 
     /** The arguments of {@code weft node}. */

@@ -180,11 +180,12 @@ public final class MachineCommand implements Callable<Integer> {
 
     /** Nodes that have less than a core each would lose it to the optimising compiler for minutes after each start. */
     private List<String> nodeOptions() {
-        String heap = Server.heapOption(nodes);
+        List<String> options = new ArrayList<>(List.of(Server.heapOption(nodes)));
         int cores = Runtime.getRuntime().availableProcessors();
-        return nodes <= cores
-                ? List.of(heap)
-                : List.of(heap, nodes > 4 * cores ? "-XX:TieredStopAtLevel=1" : "-Dweft.crowded=true");
+        if (nodes > cores) {
+            options.addAll(nodes > 4 * cores ? List.of("-XX:TieredStopAtLevel=1") : Server.crowded(cores));
+        }
+        return options;
     }
 
     /**

@@ -220,6 +220,11 @@ public final class CarrierLoop implements Loop, AutoCloseable {
         scheduler.hurry(hurried);
     }
 
+    /** The kernel's number of the thread that leads now. The loop must have taken a turn. */
+    public int leaderId() {
+        return scheduler.leaderOs().id();
+    }
+
     /** Where sockets register. */
     public Poller poller() {
         return poller;

@@ -32,15 +32,18 @@ final class OsThread {
         }
     }
 
+    int id() {
+        return Integer.parseInt(String.valueOf(folder.getFileName()));
+    }
+
     long cpuNanos() {
         return Bean.THREADS.getThreadCpuTime(javaId);
     }
 
     /** See {@link Niceness}. */
     boolean lower() {
-        int id = Integer.parseInt(String.valueOf(folder.getFileName()));
         return Niceness.lower(
-                id, Proc.stat(Path.of("/proc/self")).map(Proc.Stat::niceness).orElse(0));
+                id(), Proc.stat(Path.of("/proc/self")).map(Proc.Stat::niceness).orElse(0));
     }
 
     Proc.Usage usage() {

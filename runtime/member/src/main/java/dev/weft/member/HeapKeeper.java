@@ -48,7 +48,7 @@ public final class HeapKeeper {
                 live = used();
             }
         }
-        room.collected(live, 0, share());
+        room.collected(0, live, 0, share());
         CollectingTurns turns = CollectingTurns.ofOwnCores();
         while (true) {
             awaitGrowth();
@@ -80,14 +80,15 @@ public final class HeapKeeper {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long before = threads.getTotalThreadAllocatedBytes();
         long collected = collectingNanos();
+        long used = used();
         System.gc();
-        long live = Math.max(0, used() - (threads.getTotalThreadAllocatedBytes() - before));
-        room.collected(live, collectingNanos() - collected, share());
+        long meanwhile = threads.getTotalThreadAllocatedBytes() - before;
+        room.collected(used + meanwhile, Math.max(0, used() - meanwhile), collectingNanos() - collected, share());
     }
 
     /** Nodes under one load would fill up together, and could not all wait for their turns. */
     private static double share() {
-        return ThreadLocalRandom.current().nextDouble(0.7, 0.9);
+        return ThreadLocalRandom.current().nextDouble(0.9, 1);
     }
 
     /** Without the time until the collector noticed each request. */

@@ -1,0 +1,65 @@
+# A core for each leader
+
+**Problem.** At `peak` on 6 cores the nodes' leaders together waited for a core 1.2 s of each second, while a whole core was idle. And [a batch begins with cold caches](cold-batches.md).
+Binding had been tried twice and not kept: it was lifted during each batch or left unbalanced, and the hosts were too busy to rank single runs.
+
+## Method
+
+One cluster runs at 7,700 plans a second. Every 2 s, a script draws each of six to nine settings anew, and the last 1.5 s count. Each window's figures are compared with the median of the ten around it, and all settings are fitted at once, with outliers weighed down.
+So a busy host's drift cancels out, and three minutes resolve about 5% of a p50 and 8% of a p99. A plan's way out and its way back are timed apart, since seconds lie between them. The figures are of the way out.
+[The rig](attempts/random-windows.patch) is of an AMD EPYC guest whose other cores were full. Its kernel has EEVDF and a tick of 4 ms.
+
+## What each setting does
+
+Changes in percent, of p50 and p99. The first three columns have 5 cores, and were bound by the script.
+
+| setting | all processes in one session | each in its own, as in a local cluster | the same, with 7 nodes | the product on 6 cores; with 7 nodes |
+| --- | --- | --- | --- | --- |
+| **each leader is bound, and the cores are evenly loaded** | -32, -49 | -15, -23 | -5, -12 | with the next row: -18, -18; -14, -13 |
+| **a leader pre-empts nobody (`SCHED_BATCH`)** | -8, -18 | -9, -10 | -6, -8 | |
+| bound only to a core that is then under 60% full | | | | -19, -46; +7, +5 |
+| the collector on its leader's core | | -5, -11 | +14, +10 | |
+| the log's thread there | | +1, +11 | | |
+| the collector and the compilers in `SCHED_IDLE` | +8, -5 | +3, -5 | | |
+| with slices of 0.1 ms; of 40 ms | | +8, +25 | +1, +7 | |
+| slices of 0.1 ms for the log's and the clients' own threads | +22, +6 | | | |
+| batches of 0.7 ms, not 3 | -27, -31 | +4, +7 | | |
+| gaps of at most 1 or 1.2 ms | -14, +8 | -8, +1 | -2, -5 | |
+| commits closer together | +7, +21 | 0, +6 | 0, +6 | |
+| a collector that runs for a quarter of the window | +67, +100 | +22, +15 | +36, +41 | +16, +20; +35, +52 |
+
+Binding also saves 4% of all CPU. It would be 15% of the leaders' at equal gaps, but a leader that waits less shortens its gap. On 4 cores, which were full, it gained nothing. So a leader that hardly sleeps is freed.
+
+**Wrong guess: that one session would let the low ranks work across processes.** They do, and the compilers then starve: that cluster took twice as long to warm up.
+
+## The design
+
+| question | answer | why not otherwise |
+| --- | --- | --- |
+| Who gets which core? | Each process writes its core and its load into a shared file, and takes the core with most room | Locks alone know no loads, and would put three nodes beside a core with two clients. `/proc/stat` blurs them, since free threads fill every gap |
+| How many processors does the application count? | All, by `-XX:ActiveProcessorCount` | The JVM would ask for the calling thread's |
+| What of threads that the leader starts? | They inherit its class too, by which the next look finds and frees them | `Thread` is loaded too early to be patched |
+| And processes? | `ProcessBuilder` is patched to free all first | A child may count its processors at once |
+
+To bind only during the sleep needs none of the last three. But it took 14 µs a plan, and did not shorten a batch.
+
+**Cost.** A member that is not crowded has none. A crowded one wakes once a second while it is idle. While it is busy it makes about 40 system calls five times a second, whatever the cluster's size.
+A crowded JVM no longer notices if its cores or its quota change while it runs.
+
+## The compiler's options, once more
+
+Each node of one cluster had its own, on 5 cores. The figure is its leader's time for each thread that it ran, over a plain node's, and resolves about 2%.
+
+| options | leader | optimising compiler, s |
+| --- | --- | --- |
+| a crowded node's | 1 | 9.6 |
+| a heap under 4 GB, so that references need no shift | 1.02 | 9.6 |
+| wide references | 1.01 | 9.8 |
+| the usual headers | 1.02 | 10.5 |
+| no unrolling, peeling or AVX-512 | 1.01 | 9.4 |
+| more prefetching of allocations, for writing | 1.03 | 9.9 |
+| trap limits of 1 | 0.97 | 11.0 |
+| and inlining of 9, 100, 700 at sites that 30% of calls reach | 0.98 | 16.3 |
+
+Limits of 1 with inlining of 9, 150, 1000 gained about 4% in another cluster, for 22 s of compiling. The hot code already lies on large pages, within 6 MB.
+**So half the instructions are not half the time.** A leader waits for memory, and those options do not change which lines it touches.

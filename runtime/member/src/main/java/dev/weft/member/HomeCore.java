@@ -1,0 +1,156 @@
+package dev.weft.member;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import dev.weft.loop.CarrierLoop;
+import dev.weft.loop.Proc;
+import dev.weft.loop.ProcessPatch;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a busy loop's leader on one core while cores are short. Each batch then finds much of its code and data in that core's
+ * caches, and the leaders of a machine are spread evenly. See {@code journal/home-cores.md}.
+ *
+ * <p>The application runs on the leader, and must not notice. So the JVM must have been told how many processors there are, threads
+ * that the leader starts are freed at the next look, and nobody is bound while a process is started.
+ */
+public final class HomeCore {
+    private static final long LOOK_NANOS = 150_000_000;
+    private static final long IDLE_LOOK_NANOS = 1_000_000_000;
+    private static final long PROCESS_START_NANOS = 5_000_000_000L;
+
+    private static volatile @Nullable HomeCore prepared;
+
+    // Guarded by this object's monitor.
+    private @Nullable Binding binding;
+    private boolean isBound;
+    private long freeUntilNanos = System.nanoTime();
+
+    private HomeCore() {}
+
+    /** This is best called before the process starts another. */
+    public static void prepareIfWanted() {
+        if (Boolean.getBoolean("weft.homeCore")) {
+            prepare();
+        }
+    }
+
+    static HomeCore prepare() {
+        HomeCore home = new HomeCore();
+        ProcessPatch.install(home::beforeProcess);
+        prepared = home;
+        return home;
+    }
+
+    /** Only a process's first member is steered. */
+    static void steerIfPrepared(CarrierLoop loop) {
+        HomeCore home = prepared;
+        prepared = null;
+        if (home != null) {
+            Path table =
+                    Path.of(System.getProperty("java.io.tmpdir"), ".weft-cores-" + System.getProperty("user.name"));
+            home.start(table, loop::leaderId, () -> loop.paceNanos() > 0);
+        }
+    }
+
+    /** {@code leader} gives the kernel's number of the thread to bind. */
+    private void start(Path table, IntSupplier leader, BooleanSupplier isPaced) {
+        Thread.ofPlatform().name("weft-home-core").daemon().start(() -> {
+            // Nothing is linked or opened in a process that is never busy.
+            while (!isPaced.getAsBoolean()) {
+                LockSupport.parkNanos(IDLE_LOOK_NANOS);
+            }
+            if (countsProcessorsOnce()) {
+                try (CoreTable others = new CoreTable(table)) {
+                    steer(others, leader, isPaced);
+                } catch (IOException e) {
+                    LoggerFactory.getLogger(HomeCore.class)
+                            .info("cannot use {}, so this process keeps to no core: {}", table, e.toString());
+                } finally {
+                    free();
+                }
+            }
+        });
+    }
+
+    /** Otherwise the JVM counts those of the thread that asks. */
+    private static boolean countsProcessorsOnce() {
+        HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+        return Integer.parseInt(jvm.getVMOption("ActiveProcessorCount").getValue()) > 1;
+    }
+
+    private void steer(CoreTable others, IntSupplier leader, BooleanSupplier isPaced) throws IOException {
+        CoreChoice choice = new CoreChoice(System.nanoTime());
+        while (true) {
+            int thread = leader.getAsInt();
+            Path folder = Path.of("/proc/self/task/" + thread);
+            Proc.Usage before = Proc.usage(folder);
+            long start = System.nanoTime();
+            long lookNanos = isPaced.getAsBoolean() || choice.wantsCore(start) ? LOOK_NANOS : IDLE_LOOK_NANOS;
+            // Processes that looked together would all move to the same core.
+            LockSupport.parkNanos(lookNanos + ThreadLocalRandom.current().nextLong(LOOK_NANOS));
+            Proc.Usage after = Proc.usage(folder);
+            long now = System.nanoTime();
+            double nanos = (double) (now - start);
+            choice.saw(
+                    now,
+                    isPaced.getAsBoolean(),
+                    Math.max(0, after.runNanos() - before.runNanos()) / nanos,
+                    Math.max(0, after.waitNanos() - before.waitNanos()) / nanos);
+            BitSet cores = choice.wantsCore(now) ? cores() : new BitSet();
+            if (cores.isEmpty()) {
+                free();
+            } else {
+                int core = choice.choose(cores, others.claims(now), thread);
+                others.claim(System.nanoTime(), core, choice.share());
+                bind(leader.getAsInt(), core);
+            }
+        }
+    }
+
+    /** None under a quota that is less than its cores, since those are then mostly other people's. */
+    synchronized BitSet cores() {
+        BitSet cores = binding().cores();
+        return mayBind() && cores.cardinality() <= Runtime.getRuntime().availableProcessors() ? cores : new BitSet();
+    }
+
+    synchronized void bind(int thread, int core) {
+        if (mayBind()) {
+            binding().bind(thread, core);
+            isBound = true;
+        }
+    }
+
+    private boolean mayBind() {
+        return System.nanoTime() - freeUntilNanos >= 0;
+    }
+
+    private Binding binding() {
+        if (binding == null) {
+            binding = new Binding();
+        }
+        return binding;
+    }
+
+    private synchronized void free() {
+        if (isBound) {
+            // The second pass finds a thread that was being started during the first.
+            binding().freeAll();
+            binding().freeAll();
+            isBound = false;
+        }
+    }
+
+    private synchronized void beforeProcess() {
+        freeUntilNanos = System.nanoTime() + PROCESS_START_NANOS;
+        free();
+    }
+}

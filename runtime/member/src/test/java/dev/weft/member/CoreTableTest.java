@@ -1,0 +1,32 @@
+package dev.weft.member;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CoreTableTest {
+    @Test
+    void aClaimCountsForOthersWhileItIsFresh(@TempDir Path folder) throws IOException {
+        Path file = Files.writeString(folder.resolve("cores"), "whatever stood here before it");
+        try (CoreTable own = new CoreTable(file);
+                CoreTable other = new CoreTable(file)) {
+            own.claim(1_000, 3, 0.5);
+            assertThat(own.claims(2_000)).isEmpty();
+            assertThat(other.claims(2_000)).isEqualTo(Map.of(3, 0.5));
+            assertThat(other.claims(1_000 + CoreTable.FRESH_NANOS)).isEmpty();
+        }
+    }
+
+    @Test
+    void aLinkInPlaceOfTheFileIsNotFollowed(@TempDir Path folder) throws IOException {
+        Path link = Files.createSymbolicLink(folder.resolve("cores"), folder.resolve("target"));
+        assertThatThrownBy(() -> new CoreTable(link).close()).isInstanceOf(IOException.class);
+        assertThat(folder.resolve("target")).doesNotExist();
+    }
+}

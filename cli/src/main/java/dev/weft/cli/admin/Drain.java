@@ -35,8 +35,14 @@ final class Drain {
 
     /** Of several commands that begin at once, the last to mark its nodes sees all the marks when it checks again. */
     void begin(List<String> nodes) {
+        begin(admin, nodes);
+    }
+
+    /** It needs no member. */
+    static void begin(Admin admin, List<String> nodes) {
         requireRoom(admin, nodes);
-        List<String> fresh = nodes.stream().filter(node -> !hasBegun(node)).toList();
+        List<String> fresh =
+                nodes.stream().filter(node -> !hasBegun(admin, node)).toList();
         List<String> marked = new ArrayList<>();
         try {
             for (String node : nodes) {
@@ -52,6 +58,10 @@ final class Drain {
 
     /** Whether the node is draining or drained. */
     boolean hasBegun(String name) {
+        return hasBegun(admin, name);
+    }
+
+    private static boolean hasBegun(Admin admin, String name) {
         return admin.view(Tool.ANSWER_LIMIT).shards().nodes().stream()
                 .anyMatch(node -> node.name().equals(name) && node.draining());
     }

@@ -41,8 +41,10 @@ public final class DrainCommand implements Callable<Integer> {
             // The last machine must find this out before it joins, since the controllers may have lost their majority.
             try (Admin admin = Admin.connect(config)) {
                 Drain.requireSuccessor(admin.view(Tool.ANSWER_LIMIT).shards(), nodes);
+                try (Tool tool = Tool.join(config, "drain")) {
+                    new Drain(admin, tool, limit).prepareStop(nodes);
+                }
             }
-            empty(config, limit, drain -> drain.prepareStop(nodes));
             nodes.forEach(node -> System.out.println(node + " has no threads now, and can be stopped."));
             return 0;
         }
@@ -57,26 +59,15 @@ public final class DrainCommand implements Callable<Integer> {
             }
             return 0;
         }
-        empty(config, limit, drain -> {
-            drain.begin(nodes);
-            // A roll may have come to one of them while this command joined.
-            RollTurn.leaveToOperator(dir.path, nodes);
-            drain.await(nodes);
-        });
-        nodes.forEach(node -> System.out.println(node + " holds nothing now, and can be stopped."));
-        return 0;
-    }
-
-    private interface Steps {
-        void take(Drain drain) throws InterruptedException;
-    }
-
-    private static void empty(ClusterConfig config, Duration limit, Steps steps) throws InterruptedException {
         try (Admin admin = Admin.connect(config)) {
-            admin.status(Tool.ANSWER_LIMIT); // fails sooner than a join, if the cluster is down
+            Drain.begin(admin, nodes); // the shards move while this command joins
+            // A roll may have come to one of them meanwhile.
+            RollTurn.leaveToOperator(dir.path, nodes);
             try (Tool tool = Tool.join(config, "drain")) {
-                steps.take(new Drain(admin, tool, limit));
+                new Drain(admin, tool, limit).await(nodes);
             }
         }
+        nodes.forEach(node -> System.out.println(node + " holds nothing now, and can be stopped."));
+        return 0;
     }
 }

@@ -50,7 +50,6 @@ final class Aliases {
     Sequels.State state() {
         if (state == null) {
             state = values.sequels().stateOf(body);
-            parts.addAll(state.objects());
         }
         return state;
     }
@@ -63,7 +62,9 @@ final class Aliases {
         if (Stream.of(variables).allMatch(value -> value == null || Immutables.isAtom(value))) {
             return;
         }
-        var _ = state();
+        if (parts.isEmpty()) {
+            parts.addAll(state().objects());
+        }
         @Nullable Object[] own = variables.clone();
         for (int i = 0; i < own.length; i++) {
             if (own[i] != null && parts.contains(own[i])) {

@@ -180,10 +180,12 @@ final class MovingFrames implements Moving {
                 return new Packed(packed, Bytes.NONE);
             }
             Out out = new Out().bytes(aliases.state().bytes());
-            if (saved != null) {
-                out.bytes(shared.isEmpty() ? Bytes.NONE : addSavedParts(body, saved, shared));
+            if (saved != null && !shared.isEmpty()) {
+                out.bytes(addSavedParts(body, saved, shared));
             }
-            values.sequels().write(out, aliases.state(), shared.toArray(), "the variables of the waiters");
+            if (!shared.isEmpty()) {
+                values.sequels().write(out, aliases.state(), shared.toArray(), "the variables of the waiters");
+            }
             return new Packed(packed, out.toBytes());
         } catch (RefusedError | RuntimeException | StackOverflowError e) {
             throw new Unmovable(current, e instanceof RefusedError ? "Weft " + e.getMessage() : "its copy threw " + e);
@@ -338,6 +340,10 @@ final class MovingFrames implements Moving {
         Identity identity = Identity.require(body);
         if (identity.type.callbacks.hasOnLoad()) {
             throw new IllegalStateException("its class now has an @OnLoad method");
+        }
+        if (in.remaining() == 0) {
+            berth.values = new Object[0];
+            return new Held(body, berth);
         }
         byte[] saved = in.bytes();
         @Nullable Object[] all = values.sequels().read(in, Objects.requireNonNull(identity.maybeTable(state)));

@@ -42,10 +42,9 @@ class RivalDrainsTest {
     }
 
     /** Returns the nodes, or none if their drain is refused. */
-    @SuppressWarnings("NullAway") // beginning needs no member
     private static List<String> begin(Admin admin, List<String> nodes) {
         try {
-            new Drain(admin, null, Command.PATIENCE).begin(nodes);
+            Drain.begin(admin, nodes);
             return nodes;
         } catch (UserError refusal) {
             return List.of();

@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
  * them ahead of a call. Their messages still share packets. Used under the loop lock.
  */
 final class EditQueue {
-    private static final int MOST_OPEN = 64;
+    /** An edit is a dozen messages in a row, so this many in that time is the pace. */
+    private static final int MOST_OPEN = 256;
+
+    private static final int BEGUN_PER_TURN = 32;
 
     /** Something that needs an edit. */
     interface Job {
@@ -54,7 +57,7 @@ final class EditQueue {
     }
 
     private void begin() {
-        for (int tried = 0; tried < MOST_OPEN && !waiting.isEmpty() && edits.count() < MOST_OPEN; tried++) {
+        for (int tried = 0; tried < BEGUN_PER_TURN && !waiting.isEmpty() && edits.count() < MOST_OPEN; tried++) {
             Job job = waiting.remove();
             ThreadSegment thread = job.maybeThread();
             if (thread == null || edits.isEditing(thread)) {

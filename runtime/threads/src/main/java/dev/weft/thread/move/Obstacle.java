@@ -28,7 +28,9 @@ public record Obstacle(@Nullable ThreadSegment thread, String why) {
     static @Nullable Obstacle maybeBesideHold(ResidentObject resident) {
         Obstacle oldest = null;
         int uses = 0;
+        boolean holderHasFrame = false;
         for (Frame frame : resident.frames.all()) {
+            holderHasFrame |= frame.segment == resident.holder();
             String why = maybeWhy(frame);
             oldest = why == null ? oldest : new Obstacle(frame.segment, why);
             uses += waits(frame) ? 2 : 1; // a wait is an operation too
@@ -38,7 +40,7 @@ public record Obstacle(@Nullable ThreadSegment thread, String why) {
         }
         ThreadSegment holder = resident.holder();
         if (holder != null) {
-            Obstacle ofHold = maybeOfHold(resident, holder);
+            Obstacle ofHold = maybeOfHold(resident, holder, holderHasFrame);
             if (ofHold != null) {
                 return ofHold;
             }
@@ -49,7 +51,7 @@ public record Obstacle(@Nullable ThreadSegment thread, String why) {
         return isQuiet ? null : IN_USE;
     }
 
-    private static @Nullable Obstacle maybeOfHold(ResidentObject resident, ThreadSegment holder) {
+    private static @Nullable Obstacle maybeOfHold(ResidentObject resident, ThreadSegment holder, boolean hasFrame) {
         if (holder.isDead()) {
             return new Obstacle(holder, "it has failed, and has yet to stop");
         }
@@ -57,12 +59,12 @@ public record Obstacle(@Nullable ThreadSegment thread, String why) {
         if (holder.hasHead() && holder.awaitedMonitor() == null) {
             return new Obstacle(holder, "it holds the monitor, and runs on this node");
         }
-        if (!holder.edits().isHeldForOthers(resident)
-                && resident.frames.all().stream().noneMatch(frame -> frame.segment == holder)) {
+        if (!hasFrame && !holder.edits().isHeldForOthers(resident)) {
             return new Obstacle(holder, "it holds the monitor in a block outside the object");
         }
-        boolean canAllStartAgain = resident.queued(Integer.MAX_VALUE).stream()
-                .allMatch(queued -> !queued.isDead() && MovedFrames.canStartAgain(queued, resident));
+        boolean canAllStartAgain = resident.queueLength() == 0
+                || resident.queued(Integer.MAX_VALUE).stream()
+                        .allMatch(queued -> !queued.isDead() && MovedFrames.canStartAgain(queued, resident));
         return canAllStartAgain ? null : new Obstacle(holder, "it holds the monitor, and not all that queue can move");
     }
 

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class Splicer {
     private static final long PAUSE_NANOS = 50 * Limits.MILLI;
 
+    /** A pass looks at every segment, so the pause grows with their number while holds are moving. */
+    private static final long PAUSE_NANOS_EACH = 20_000;
+
     private final LocalMember local;
     private final ThreadSegments segments;
     private final ChainEdits edits;
@@ -25,6 +28,9 @@ final class Splicer {
 
     /** What the present pass over the segments still waits for, counting its own scan. It is 0 while the node is not being drained. */
     private int unfinished;
+
+    /** By the present view, which has to be searched for that. */
+    private boolean isLeaving;
 
     Splicer(MoveParts parts, EditQueue queue, Destinations destinations) {
         local = parts.local();
@@ -35,25 +41,30 @@ final class Splicer {
     }
 
     void viewChanged() {
+        isLeaving = local.hasShards() && local.view().shards().isDraining(local.self);
+        pauseIfDraining();
+    }
+
+    private void pauseIfDraining() {
         if (unfinished == 0 && isDraining()) {
             pause();
         }
     }
 
     private boolean isDraining() {
-        return local.hasShards()
-                && local.expelled() == null
-                && local.view().shards().isDraining(local.self);
+        return isLeaving && local.expelled() == null;
     }
 
     private void pause() {
         unfinished = 1;
-        local.loop.schedule(PAUSE_NANOS, () -> segments.scan(this::examine, this::finishedOne));
+        local.loop.schedule(
+                PAUSE_NANOS + (edits.count() == 0 ? 0 : PAUSE_NANOS_EACH * segments.size()),
+                () -> segments.scan(this::examine, this::finishedOne));
     }
 
     private void finishedOne() {
         if (--unfinished == 0) {
-            viewChanged();
+            pauseIfDraining();
         }
     }
 

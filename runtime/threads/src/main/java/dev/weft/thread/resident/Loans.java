@@ -111,6 +111,10 @@ public final class Loans {
     private final ShardWriter writer;
     private final Runnable reportToBarrier;
     private final Map<Ref, Loan> lent = new HashMap<>();
+
+    /** Every loan that {@link #lent} has, and perhaps more. Thousands of objects share one, so a view has little to look at. */
+    private final Map<Loan, Loan> kinds = new LinkedHashMap<>();
+
     private final Map<Long, Request> requests = new LinkedHashMap<>();
     private final Map<Integer, Claim> claims = new TreeMap<>();
     /** Evicted borrowers, with the fence epoch that covers each. */
@@ -208,7 +212,7 @@ public final class Loans {
             // object.
             lent.merge(
                     Ref.read(in),
-                    new Loan(shard, generation(shard), in.varint(), in.count()),
+                    kinds.computeIfAbsent(new Loan(shard, generation(shard), in.varint(), in.count()), loan -> loan),
                     (known, claimed) ->
                             known.generation == claimed.generation && known.term > claimed.term ? known : claimed);
         }
@@ -432,16 +436,21 @@ public final class Loans {
 
     public void viewChanged() {
         View view = local.view();
-        for (Loan loan : lent.values()) {
+        if (lent.isEmpty()) {
+            kinds.clear();
+        }
+        for (Loan loan : kinds.keySet()) {
             if (local.isGone(loan.borrower)) {
                 goneAt.putIfAbsent(loan.borrower, view.fenceEpoch());
             }
         }
         // A stuck thread may hold the monitor of an object that was lost with its borrower.
         long fenced = view.stuck().stream().anyMatch(View.Stuck::hasUnknownMonitors) ? 0 : view.stableEpoch();
-        lent.values()
+        if (kinds.keySet()
                 .removeIf(loan -> loan.generation != generation(loan.shard)
-                        || fenced >= goneAt.getOrDefault(loan.borrower, Long.MAX_VALUE));
+                        || fenced >= goneAt.getOrDefault(loan.borrower, Long.MAX_VALUE))) {
+            lent.values().removeIf(loan -> !kinds.containsKey(loan));
+        }
         goneAt.values().removeIf(epoch -> fenced >= epoch);
         claims.replaceAll((shard, claim) ->
                 claim.generation == generation(shard) ? claim : new Claim(generation(shard), view.fenceEpoch()));

@@ -22,8 +22,10 @@ import dev.weft.wire.In;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -83,6 +85,9 @@ public final class ResidentObjects {
 
     private int reuses;
 
+    /** Null unless {@link #of} has sorted the table in this turn, and no object has been opened since. A drain asks for each shard in turn. */
+    private @Nullable Map<Integer, List<ResidentObject>> byShard;
+
     /**
      * @param giveBack returns a borrowed object that has fallen idle to its primary
      * @param resolve finds out what has become of an object that is {@linkplain ResidentObject#isInDoubt in doubt}
@@ -134,6 +139,7 @@ public final class ResidentObjects {
             counts = Arrays.copyOf(counts, local.view().shards().count());
         }
         table.put(resident);
+        byShard = null;
         counts[shard]++;
         if (state != null && Intent.isOne(state)) {
             KeptHold.found(resident, state);
@@ -327,9 +333,19 @@ public final class ResidentObjects {
     }
 
     List<ResidentObject> of(int shard) {
-        return table.values().stream()
-                .filter(resident -> resident.shard == shard)
-                .toList();
+        if (!hasAnyOf(shard)) {
+            return List.of();
+        }
+        if (byShard == null) {
+            byShard = table.values().stream().collect(Collectors.groupingBy(resident -> resident.shard));
+            local.loop.execute(() -> byShard = null);
+        }
+        List<ResidentObject> some = byShard.getOrDefault(shard, List.of());
+        return some.size() == counts[shard]
+                ? some
+                : some.stream()
+                        .filter(resident -> get(resident.ref) == resident)
+                        .toList();
     }
 
     /** Returns false if the object was idle, and is dropped instead. */

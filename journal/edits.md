@@ -25,8 +25,27 @@ Four nodes and a client share 8 cores, with 1,000 short plans a second. One node
 | a roll of four nodes, with 5,000 long waiters and 3,000 live plans | no thread fails | none, in one run of 41 s |
 | loans 20 s after a fifth node has joined, with 16,000 holders | none | none, in one run; 2,888 holds moved |
 
-The code is cold. In one drain a receiving node spent 4.5 s compiling, and 2.6 s working. The giver hands all its shards over in one view, and scans its objects twice for each.
-A rehearsal of a drain, and one shard at a time, are the next things to try.
+The code is cold. In one drain a receiving node spent 4.5 s compiling, and 2.6 s working.
+
+## What a drain wasted
+
+The same 30,000 holders, with 300 plans a second, and all eight processes on three cores. Those are full throughout, half of them with compiling, so only the differences count.
+The costs are samples of about 4 ms, in one run before and one after. No change was timed by itself.
+
+| what | cost | now |
+| --- | --- | --- |
+| The report looked at every thread five times a second | 99 samples of the giver's 1,433 | once a second while there are over 1,000 |
+| Each view had the receiver look at every loan, twice | 43 of 1,231 | it looks at each pair of shard and borrower |
+| A hand-over scanned the heap twice for each shard | 43, all in one pause | once for all shards. The pause was then 20 |
+| The splicer looked at every thread each 50 ms, and searched the view's nodes for each | 36, with four nodes | less often while holds move, and it searches once for each view |
+| 64 edits were open at a time, of 12 messages in a row | it set the pace | 256, begun 32 in a turn |
+| The command joined before it began the drain | its start | the shards move meanwhile |
+
+The drain went from 17.9 to 12.5 s. With the quick compiler alone, which leaves the cores some room, it takes 5.9 s, and the holds' moves 2.7 s of that.
+Others' p99 is then 17 ms before, 50 to 60 ms while the holds move, and 460 to 730 ms in the 1.5 s of the hand-overs and the copies. So the moves are not what hurts most.
+That time has the hand-overs' rounds through the controllers, the copies, and the start of the command's JVM. Which of them counts has not been found out, and needs free cores.
+
+At 4,000 nodes a drain costs each receiver one look at its few kinds of loan for each view. Nothing in a move looks at all members.
 
 ## Wrong guesses
 
@@ -42,5 +61,6 @@ A rehearsal of a drain, and one shard at a time, are the next things to try.
 - A frame that calls its own object through a handle cannot unwind, and a drain fails its thread at the deadline. With random routes over 50,000 objects that is up to 4 in 50,000 threads.
 - A waiter inside a block that runs elsewhere does not move. If it died on its way, its handlers could not get the monitor back.
 - `weft stack` does not show the stubs that a keeper has.
-- The simulation catches six mutants of these rules. It missed eight more, in 60 to 250 seeds each, so these rules rest on argument: fencing among all editors, a dead editor's ending the lap,
+- The simulation catches six mutants of these rules. It missed eight more, in 60 to 250 seeds each. A lap takes a millisecond, so `deaths_meet_edits` holds its messages up, and keeps the head running and deaf.
+  That catches the loss of fencing among all editors, in 6 seeds of 30. Five others passed 24 to 54 seeds of it, and two were not tried. So these rules still rest on argument: a dead editor's ending the lap,
   opening the edit with an adoption, waiting for the verdict before a fence, discarding after a lost primary, the head's wait for the close, the wait for co-waiters, and the report to the origin.

@@ -58,3 +58,14 @@ The figures are of the placer alone, with 100 machines of four nodes and 3,200 s
 
 Leaving the copies on the disk of the machine that restarts would move none. But its shards would have two copies meanwhile, and with an eighth of the fleet away about every second crash would stop some of them.
 The way home runs beside the next machines' drains, so it adds no step to a machine's turn.
+
+On paper, 11 turns in 10 minutes leave 54 s for each. None of this has been timed at that size.
+
+| a turn's step | takes | grows with |
+| --- | --- | --- |
+| primaries and threads leave | 2 to 3 s, for the 300 threads of one machine in 100 | the machine's threads |
+| 96 copies leave, four at a time for each sender | a few seconds at tens of MB a node | the data |
+| the command: a stop, a start and the warm-up | about 10 s, and what the operator's tools add | |
+| the nodes meet the others | unknown at 400, where 48 do so at once | the cluster |
+
+One thread that cannot move makes its machine wait for the deadline, 60 s, and so the roll would take 11 minutes if each machine had one. That is the bound to watch.

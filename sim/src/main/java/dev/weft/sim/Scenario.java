@@ -80,6 +80,7 @@ enum Scenario {
     HOLDERS_OUTLAST_A_ROLL(5, scripts -> scripts.holds().holdersOutlastARoll()),
     EDITS_MEET_CALLS(5, scripts -> scripts.holds().editsMeetCalls()),
     FAULTS_MEET_EDITS(5, scripts -> scripts.holds().faultsMeetEdits()),
+    DEATHS_MEET_EDITS(5, scripts -> scripts.halfEdits().deathsMeetEdits()),
     SHORT_LAPSE(40, Scripts::shortLapse),
     CONTROLLERS_FREEZE(12, scripts -> scripts.lapses().controllersFreeze()),
     EVERYTHING_FREEZES(5, scripts -> scripts.lapses().everythingFreezes()),

@@ -74,6 +74,10 @@ public final class Scripts {
         return new MoveScripts(cluster, faults, workload, this);
     }
 
+    public HalfEdits halfEdits() {
+        return new HalfEdits(cluster, faults, workload);
+    }
+
     public HoldScripts holds() {
         return new HoldScripts(cluster, faults, workload, this);
     }

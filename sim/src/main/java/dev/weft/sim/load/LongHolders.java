@@ -16,8 +16,12 @@ public final class LongHolders {
         WAITS,
         LOOPS,
         /** In a block at its origin. */
-        SLEEPS
+        SLEEPS,
+        /** In short steps, on a node. That frame cannot move. */
+        RUNS
     }
+
+    private static final long RUN_STEP_NANOS = 40 * Timeline.MILLI;
 
     private final Workload workload;
     private final Timeline timeline;
@@ -37,11 +41,17 @@ public final class LongHolders {
 
     /** It keeps its monitors for at least that long, unless it loops. */
     public Plan start(MemberHost origin, long nanos) {
+        return start(origin, nanos, false);
+    }
+
+    /** As {@link #start}. A head that runs goes on while it is pinned, and so shows it if its monitors pass on too soon. */
+    public Plan start(MemberHost origin, long nanos, boolean runs) {
         Plan plan = new Plan(workload.plans.size(), timeline.chance(0.2));
         workload.plans.add(plan);
         plan.travels = timeline.chance(0.6);
         plan.alwaysTravels = true;
-        Stay stay = timeline.any(List.of(Stay.WAITS, Stay.WAITS, Stay.WAITS, Stay.LOOPS, Stay.SLEEPS));
+        Stay stay =
+                runs ? Stay.RUNS : timeline.any(List.of(Stay.WAITS, Stay.WAITS, Stay.WAITS, Stay.LOOPS, Stay.SLEEPS));
         List<Step> holds = new ArrayList<>();
         Step at = plan.root;
         if (stay == Stay.SLEEPS || timeline.chance(0.25)) {
@@ -55,6 +65,7 @@ public final class LongHolders {
         }
         switch (stay) {
             case WAITS -> addWait(at, nanos);
+            case RUNS -> addRun(at, nanos);
             case LOOPS -> addLoop(at, holds);
             case SLEEPS -> at.add(Kind.SLEEP, -1).nanos = nanos;
         }
@@ -63,6 +74,15 @@ public final class LongHolders {
         }
         workload.launch(plan, origin);
         return plan;
+    }
+
+    /** The objects whose monitors the plan takes. */
+    public static List<Integer> lockedBy(Plan plan) {
+        return plan.steps.stream()
+                .filter(step -> step.locks() && step.object < Planner.SHIPMENTS)
+                .map(step -> step.object)
+                .distinct()
+                .toList();
     }
 
     /** They rise within a plan, so no two deadlock. */
@@ -110,6 +130,13 @@ public final class LongHolders {
         int gate = Planner.OBJECTS - 1 - timeline.random.nextInt(2);
         at.add(Kind.CALL, gate).add(Kind.TAKE, gate);
         timeline.after(nanos, () -> workload.offer(Planner.ref(gate), at.plan));
+    }
+
+    private void addRun(Step at, long nanos) {
+        Step visit = at.add(Kind.VISIT, timeline.random.nextInt(Planner.OBJECTS, Planner.REFS.size()));
+        for (long left = nanos; left > 0; left -= RUN_STEP_NANOS) {
+            visit.add(Kind.SLEEP, -1).nanos = RUN_STEP_NANOS;
+        }
     }
 
     private void addLoop(Step at, List<Step> holds) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.local.LocalCluster;
 import dev.weft.local.LocalProcess;
+import dev.weft.membership.client.Admin;
+import dev.weft.placement.Layout;
 import dev.weft.tests.harness.Command;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -140,9 +144,64 @@ class FleetRollTest {
         }
     }
 
+    @Test
+    void aRollThatIsKilledWithSeveralMachinesAwayGoesOnAndLeavesEachShardWhereItWas() throws Exception {
+        Path app = new Versions(folder).compile("first", ACCOUNT.formatted("first", ""));
+        withApp(app, "cluster", "up", "--nodes", 6).awaitSuccess();
+        try (LocalCluster cluster = LocalCluster.open(folder.resolve("cluster"));
+                Admin admin = Admin.connect(cluster.config());
+                Command load = withApp(app, "run", "Account")) {
+            load.awaitLine("parked");
+            List<Set<Integer>> before = voters(admin);
+            Set<String> machines = new TreeSet<>(
+                    cluster.processes().stream().map(LocalProcess::machine).toList());
+
+            try (Command killed = beginRoll(cluster, 3)) {
+                await(() -> machines.stream()
+                                .filter(machine -> Files.exists(folder.resolve(machine + ".asked")))
+                                .count()
+                        == 3);
+                List<ProcessHandle> commands = killed.process().descendants().toList();
+                killed.process().destroyForcibly().waitFor();
+                commands.forEach(ProcessHandle::destroyForcibly);
+            }
+            for (String machine : machines) {
+                Files.deleteIfExists(folder.resolve(machine + ".asked"));
+            }
+            assertThat(serve(beginRoll(cluster, 3), cluster, Integer.MAX_VALUE).awaitSuccess())
+                    .contains("going on with an earlier roll")
+                    .doesNotContain("deadline");
+
+            assertThat(restarted).containsExactlyInAnyOrderElementsOf(machines);
+            await(() -> voters(admin).equals(before));
+            load.send("go");
+            assertThat(load.awaitSuccess()).contains("{[first, first]=20, first=21}");
+        }
+    }
+
+    private static List<Set<Integer>> voters(Admin admin) {
+        Layout layout = admin.view(Command.PATIENCE).shards();
+        return IntStream.range(0, layout.count())
+                .mapToObj(shard -> Set.<Integer>copyOf(layout.entry(shard).voters()))
+                .toList();
+    }
+
+    private static void await(BooleanSupplier condition) throws InterruptedException {
+        for (long start = System.nanoTime(); !condition.getAsBoolean(); Thread.sleep(50)) {
+            assertThat(System.nanoTime() - start).isLessThan(Command.PATIENCE.toNanos());
+        }
+    }
+
+    private Command beginRoll(LocalCluster cluster, int atOnce) {
+        return Command.weft("roll", "--dir", cluster.dir(), "--deadline", 20, "--at-once", atOnce, "--exec", asking());
+    }
+
     /** Returns when the roll has ended. Its command fails once that many machines have been restarted. */
     private Command roll(LocalCluster cluster, int most) throws IOException, InterruptedException {
-        Command roll = Command.weft("roll", "--dir", cluster.dir(), "--deadline", 20, "--exec", asking());
+        return serve(beginRoll(cluster, 1), cluster, most);
+    }
+
+    private Command serve(Command roll, LocalCluster cluster, int most) throws IOException, InterruptedException {
         for (; roll.process().isAlive(); Thread.sleep(50)) {
             for (LocalProcess process : cluster.processes()) {
                 String machine = process.machine();

@@ -10,13 +10,13 @@ import dev.weft.wire.Out;
  * term. It is in no backup, since no thread outlives a restore.
  *
  * <pre>
- * key   = "weft.life" 0 object:bytes
+ * key   = "weft.life-mark" 0 object:bytes
  * state = version:u8(1) term:n
  * </pre>
  */
 public final class LifeMark {
     /** No Java class can have this name. */
-    private static final byte[] PREFIX = Ref.prefix("weft.life");
+    private static final byte[] PREFIX = Ref.prefix("weft.life-mark");
 
     private static final int VERSION = 1;
 

@@ -88,7 +88,7 @@ public final class HalfEdits {
         }
         for (int i = 0; i < 3; i++) {
             faults.after(
-                    i * 1_200 * MILLI + 200 * MILLI,
+                    i * 1_200L * MILLI + 200 * MILLI,
                     () -> faults.after(SECOND, faults.operator.drain(timeline.any(cluster.nodes))));
         }
     }

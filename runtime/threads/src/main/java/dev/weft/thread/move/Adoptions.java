@@ -1,5 +1,6 @@
 package dev.weft.thread.move;
 
+import dev.weft.model.Ref;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.api.Moving;
 import dev.weft.thread.base.LocalMember;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 final class Adoptions {
     /** The loader lets others run after so many objects. */
     private static final int OBJECTS_PER_TURN = 16;
+
+    /** The head stays pinned meanwhile, so a state that cannot be read has the offer refused. */
+    private static final int MOST_FETCHES = 3;
 
     private record Offered(long by, Offer offer, RecordSet followed) {}
 
@@ -116,10 +120,26 @@ final class Adoptions {
             whyNot = "the state that it has changed cannot be loaded on the object's next owner: " + e;
         }
         try (var _ = local.loop.lock()) {
-            boolean isTaken = held != null && !loader.isDead() && tryToAdopt(offered, held, loader.deps());
-            local.send(offered.by, new Verdict(offer.thread(), isTaken, loader.isDead() ? "" : whyNot));
+            if (held == null || loader.isDead()) {
+                local.send(offered.by, new Verdict(offer.thread(), false, loader.isDead() ? "" : whyNot));
+            } else {
+                decide(offered, held, loader.deps(), MOST_FETCHES);
+            }
         }
         return true;
+    }
+
+    /** The object's last save may have gone cold here, and is then read first. */
+    private void decide(Offered offered, Moving.Held held, RecordSet seenByLoader, int fetchesLeft) {
+        Ref ref = offered.offer.ref();
+        int shard = ref.shard(local.view().shards().count());
+        boolean isCold = local.serves(shard) && !local.shards().isAtHand(shard, ref);
+        if (isCold && fetchesLeft > 0) {
+            local.shards().fetchForCall(shard, ref, () -> decide(offered, held, seenByLoader, fetchesLeft - 1));
+        } else {
+            boolean isTaken = !isCold && local.expelled() == null && tryToAdopt(offered, held, seenByLoader);
+            local.send(offered.by, new Verdict(offered.offer.thread(), isTaken, ""));
+        }
     }
 
     private boolean tryToAdopt(Offered offered, Moving.Held held, RecordSet seenByLoader) {

@@ -348,7 +348,13 @@ public final class Loans {
         int shard = write.ref().shard(local.view().shards().count());
         Loan loan = local.serves(shard) ? lent.get(write.ref()) : null;
         boolean current = loan != null && loan.borrower == from && loan.term == write.term();
-        if (write.giveBack()) {
+        if (current
+                && write.giveBack()
+                && write.value() != null
+                && !local.shards().isAtHand(shard, write.ref())) {
+            local.shards()
+                    .fetchForCall(shard, write.ref(), () -> written(from, write)); // the note has it opened at once
+        } else if (write.giveBack()) {
             if (current) {
                 residents.cameHome(write.ref(), shard, sets.arrive(write.followed()));
                 lent.remove(write.ref());

@@ -58,7 +58,8 @@ At 4,000 nodes a drain costs each receiver one look at its few kinds of loan for
 
 ## What is left
 
-- A frame that calls its own object through a handle cannot unwind, and a drain fails its thread at the deadline. With random routes over 50,000 objects that is up to 4 in 50,000 threads.
+- A frame that calls its own object through a handle was up to 4 in 50,000 threads with random routes, and each made a drain wait for its deadline. It now unwinds, unless the callee is synchronized or inherited.
+- A frame in `Weft.within` cannot unwind, since the runtime's code and a lambda are on its stack. Nor can a lambda move that has captured its object or a changeable value.
 - A waiter inside a block that runs elsewhere does not move. If it died on its way, its handlers could not get the monitor back.
 - `weft stack` does not show the stubs that a keeper has.
 - The simulation catches six mutants of these rules. It missed eight more, in 60 to 250 seeds each. A lap takes a millisecond, so `deaths_meet_edits` holds its messages up, and keeps the head running and deaf.

@@ -87,7 +87,10 @@ record FramePlace(String type, long method, long path, List<Integer> sites, List
         Set<Integer> known = Stream.of(declared.getDeclaringClass().getDeclaredMethods())
                 .flatMap(FramePlace::sitesOf)
                 .collect(Collectors.toSet());
-        return sitesOf(declared).anyMatch(sites.getFirst()::equals) && known.containsAll(sites) ? own : null;
+        return sitesOf(declared).anyMatch(sites.getFirst()::equals)
+                        && sites.stream().allMatch(site -> site == OwnHandles.SITE || known.contains(site))
+                ? own
+                : null;
     }
 
     private static Stream<Integer> sitesOf(Method woven) {

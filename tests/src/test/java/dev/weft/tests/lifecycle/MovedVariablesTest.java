@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -237,6 +238,23 @@ class MovedVariablesTest {
             return "sum " + sum;
         }
 
+        /** The list is the caller's own, since the call stays in the object. */
+        String twice(Gate gate, int more, List<String> stops) throws InterruptedException {
+            stops.add("in " + more);
+            try {
+                if (more == 0) {
+                    return gate.pass("twice") + " " + gate.pass(stops.getFirst());
+                }
+                return Weft.get(Counter.class, Weft.keyOf(this)).twice(gate, more - 1, stops) + " " + stops;
+            } finally {
+                stops.add("out " + more);
+            }
+        }
+
+        int onward(Gate gate, boolean again) throws InterruptedException {
+            return again ? 1 + Weft.get(Counter.class, Weft.keyOf(this)).onward(gate, false) : gate.pass("bad");
+        }
+
         synchronized void price(String key, int price) {
             prices.put(key, price);
         }
@@ -297,6 +315,25 @@ class MovedVariablesTest {
                         "left [b]",
                         "first",
                         "0 left");
+    }
+
+    @Test
+    void aFrameMovesThatHasCalledItsOwnObjectThroughAHandle() throws Exception {
+        Gate gate = where(Gate.class, false);
+        Counter counter = where(Counter.class, true);
+        LogicalThread<String> twice = waitingAt(gate, () -> counter.twice(gate, 2, new ArrayList<>()));
+        LogicalThread<Integer> thrower = waitingAt(gate, () -> counter.onward(gate, true));
+
+        assertThat(Faults.weft("drain --deadline 30 " + DRAINED)).doesNotContain("deadline");
+        Faults.weft("drain --cancel " + DRAINED);
+        gate.open(3);
+
+        assertThat(twice.join()).isEqualTo("7 7 [in 2, in 1, in 0, out 0] [in 2, in 1, in 0, out 0, out 1]");
+        Throwable thrown = Objects.requireNonNull(catchThrowable(thrower::join).getCause());
+        assertThat(thrown).hasMessage("a bad passer");
+        assertThat(thrown.getStackTrace())
+                .extracting(StackTraceElement::getMethodName)
+                .startsWith("pass", "onward", "onward");
     }
 
     @Test

@@ -137,6 +137,12 @@ public final class CarrierLoop implements Loop, AutoCloseable {
         return timers.add(now, delayNanos, task);
     }
 
+    /** Only the time of day is the same on every machine. If it is wrong or jumps, the beats merely move. */
+    @Override
+    public Timer scheduleChore(long delayNanos, Runnable task) {
+        return schedule(Beats.stretch(TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis()), delayNanos), task);
+    }
+
     @Override
     public void scheduleFirst(Runnable task) {
         scheduler.keepRoundShort();

@@ -31,6 +31,14 @@ public interface Loop {
     Timer schedule(long delayNanos, Runnable task);
 
     /**
+     * As {@link #schedule}, for a <em>chore</em>: frequent work that nobody waits for. It runs up to 32 ms later, together with the other
+     * chores of this member and of its peers.
+     */
+    default Timer scheduleChore(long delayNanos, Runnable task) {
+        return schedule(Beats.stretch(nanoTime(), delayNanos), task);
+    }
+
+    /**
      * Runs the task as soon as the sockets have been served, under the lock, which the caller holds. Ready threads get little time
      * until then. It is for the next slice of work that other members wait for.
      */

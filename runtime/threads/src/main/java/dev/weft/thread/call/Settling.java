@@ -157,7 +157,7 @@ public final class Settling {
     private void checkAfter(long nanos) {
         if (!timerIsSet) {
             timerIsSet = true;
-            local.loop.schedule(nanos, check);
+            local.loop.scheduleChore(nanos, check);
         }
     }
 
@@ -166,8 +166,13 @@ public final class Settling {
         long now = local.loop.nanoTime();
         int checked = 0;
         for (Arrival next = oldest; next != null; next = oldest) {
-            if (next.dueNanos - now > 0 || checked++ == SlicedScan.SIZE) {
-                checkAfter(Math.max(Limits.MILLI, next.dueNanos - now));
+            if (next.dueNanos - now > 0) {
+                checkAfter(next.dueNanos - now);
+                return;
+            }
+            if (checked++ == SlicedScan.SIZE) {
+                timerIsSet = true;
+                local.loop.schedule(Limits.MILLI, check);
                 return;
             }
             unlink(next);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A copy's <em>guests</em>: {@linkplain Records records} that its log stores without applying them. They come in
  * <em>blocks</em>, one for each entry, and go in the order in which they came. Few are ever read, so nothing indexes them.
  *
- * <p>Blocks are packed into pages, and a page's bytes never change once they are written. So a scan needs no copy.
+ * <p>Blocks are packed into pages, and a page that has been <em>lent</em> is never written over. So a scan needs no copy.
  *
  * <pre>
  * block = a record of the kind {@link Change#GUESTS}, whose shard is left at 0
@@ -25,9 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GuestBlocks {
     private static final int LEAST_PAGE_BYTES = 512;
-    private static final int MOST_PAGE_BYTES = 32 << 10;
 
-    private final Pages memory;
+    private final GuestPages memory;
     private final ArrayDeque<Page> pages = new ArrayDeque<>(0);
     private @Nullable Page newest;
     private long bytes;
@@ -52,13 +51,16 @@ public final class GuestBlocks {
         long lastStamp;
         long highestRound;
 
-        Page(int capacity) {
-            blocks = new byte[capacity];
+        /** Somebody has been given a slice of it, and may keep that. */
+        boolean isLent;
+
+        Page(byte[] blocks) {
+            this.blocks = blocks;
         }
     }
 
     GuestBlocks(Pages memory) {
-        this.memory = memory;
+        this.memory = memory.guests;
     }
 
     /** The start of the last term that opened the shard, or 0. Its own guests below that were replayed or given up then. */
@@ -91,8 +93,8 @@ public final class GuestBlocks {
     }
 
     private Page addPage(int leastBytes) {
-        Page page = new Page(Math.max(leastBytes, Math.clamp(bytes / 4, LEAST_PAGE_BYTES, MOST_PAGE_BYTES)));
-        memory.countGuests(page.blocks.length);
+        int ample = Math.clamp(bytes / 2, LEAST_PAGE_BYTES, GuestPages.FULL_BYTES);
+        Page page = new Page(memory.take(Math.max(leastBytes, ample)));
         pages.add(page);
         newest = page;
         return page;
@@ -103,7 +105,7 @@ public final class GuestBlocks {
         while (!pages.isEmpty() && pages.getFirst().lastStamp <= last) {
             Page page = pages.removeFirst();
             bytes -= page.end - page.start;
-            memory.countGuests(-page.blocks.length);
+            memory.giveBack(page.blocks, page.isLent);
         }
         newest = pages.peekLast();
         Page first = pages.peekFirst();
@@ -131,7 +133,7 @@ public final class GuestBlocks {
         return last;
     }
 
-    /** Shows the visitor each record in the blocks up to that stamp, in order. */
+    /** Shows the visitor each record in the blocks up to that stamp, in order. The bytes are valid until the next trim. */
     public void forEach(long last, Consumer<Records> visitor) {
         Records records = new Records();
         for (Page page : pages) {
@@ -158,6 +160,7 @@ public final class GuestBlocks {
     /** That shard's records, by their stamps, and each once. */
     public SortedMap<Long, Guest> of(int shard) {
         SortedMap<Long, Guest> found = new TreeMap<>();
+        lendAll();
         forEach(Long.MAX_VALUE, record -> {
             if (record.shard() == shard) {
                 Slice whole = new Slice(record.array(), record.offset(), record.length());
@@ -170,11 +173,16 @@ public final class GuestBlocks {
     /** The parts of an image of it as it is now. There are none if it is as a new one. */
     List<Slice> image() {
         List<Slice> parts = new ArrayList<>();
+        lendAll();
         if (mark > 0 || bytes > 0) {
             parts.add(Slice.of(new Out().varint(mark)));
             pages.forEach(page -> parts.add(new Slice(page.blocks, page.start, page.end - page.start)));
         }
         return parts;
+    }
+
+    private void lendAll() {
+        pages.forEach(page -> page.isLent = true);
     }
 
     void load(In image) {

@@ -19,6 +19,8 @@ public final class Pages {
     /** One for all the tables, so that it stays in the processor's cache. */
     final Patterns patterns = new Patterns();
 
+    final GuestPages guests = new GuestPages();
+
     /** Those of the stubs, which have no values. A restart may meet a class's stubs first, and they must not spoil its cells' pattern. */
     final Patterns stubPatterns = new Patterns();
 
@@ -32,7 +34,6 @@ public final class Pages {
     private int count;
     private long heapBytes;
     private long sparedBytes;
-    private long guestBytes;
     private long crowdedFromBytes = Long.MAX_VALUE;
 
     /** How much it may take from the system. */
@@ -73,13 +74,9 @@ public final class Pages {
         return heapBytes;
     }
 
-    synchronized void countGuests(long more) {
-        guestBytes += more;
-    }
-
     /** What the guests of those tables take in the heap. It is no part of {@link #heapBytes}. */
-    public synchronized long guestBytes() {
-        return guestBytes;
+    public long guestBytes() {
+        return guests.usedBytes();
     }
 
     synchronized void countSpared(long more) {

@@ -31,7 +31,7 @@ import org.slf4j.Logger;
 public final class ColdValues {
     private static final Logger LOG = LoopLog.of(ColdValues.class);
 
-    private static final int READERS = 8;
+    private static final int READERS = 16;
     private static final int MOST_KEYS_AHEAD = 512;
 
     /** If a call's read takes this long, the other copies are asked too. So a stalled disk fails no call. */

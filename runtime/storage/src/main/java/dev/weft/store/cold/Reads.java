@@ -10,7 +10,9 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class Reads {
     /** Whoever waits for a read that has failed tries again, and so must not hear of it at once. */
     private static final long FAILED_NANOS = 20_000_000;
+
+    /** A disk serves many reads at once, so more are shared among the workers. */
+    private static final int MOST_IN_A_JOB = 32;
 
     final ReadCache cache;
 
@@ -61,23 +66,29 @@ final class Reads {
     }
 
     /**
-     * Reads those of the entries that nobody else is reading. The action runs once, after the first entry's read, whether or not that has worked.
+     * Reads those of the entries that nobody else is reading. The action runs once, after the reads of all, whether or not they have worked.
      *
      * @param failures hears of each read that does not
      */
     void fetch(List<ColdEntry> entries, boolean isUrgent, BiConsumer<ColdEntry, IOException> failures, Runnable then) {
+        Set<Job> awaited = new LinkedHashSet<>();
         Job job = new Job(failures);
         for (ColdEntry entry : entries) {
+            job = job.entries.size() < MOST_IN_A_JOB ? job : new Job(failures);
             if (jobs.putIfAbsent(entry.location(), job) == null) {
-                job.entries.add(entry);
-                job.bytes += entry.fileBytes();
+                job.add(entry, isUrgent ? urgent : others);
             }
+            awaited.add(jobs.get(entry.location()));
         }
-        jobs.get(entries.getFirst().location()).waiters.add(then);
-        if (!job.entries.isEmpty()) {
-            (isUrgent ? urgent : others).add(job);
-            startSome();
+        for (Job each : awaited) {
+            each.waiters.add(() -> {
+                awaited.remove(each);
+                if (awaited.isEmpty()) {
+                    then.run();
+                }
+            });
         }
+        startSome();
     }
 
     /** This blocks. */
@@ -145,6 +156,15 @@ final class Reads {
 
         Job(BiConsumer<ColdEntry, IOException> failures) {
             this.failures = failures;
+        }
+
+        /** It joins the queue with its first entry. */
+        void add(ColdEntry entry, ArrayDeque<Job> queue) {
+            if (entries.isEmpty()) {
+                queue.add(this);
+            }
+            entries.add(entry);
+            bytes += entry.fileBytes();
         }
 
         /** Runs off the loop. */

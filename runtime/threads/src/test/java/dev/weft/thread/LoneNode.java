@@ -22,6 +22,7 @@ import dev.weft.model.ThreadId;
 import dev.weft.placement.ShardMap;
 import dev.weft.replication.Room;
 import dev.weft.replication.Shards;
+import dev.weft.store.Store;
 import dev.weft.store.delta.Edits;
 import dev.weft.store.memory.MemoryBudget;
 import dev.weft.thread.api.Application;
@@ -302,7 +303,11 @@ final class LoneNode implements AutoCloseable {
             case "term" -> 1;
             case "read" -> stored;
             case "refs" -> listed;
-            case "size" -> 1L;
+            case "size", "count" -> 1L;
+            case "isAtHand", "fetch" -> true;
+            case "firstByte" -> stored == null ? -1 : stored[0] & 0xFF;
+            case "length" -> stored == null ? 0 : stored.length;
+            case "coldUse" -> Store.ColdUse.NONE;
             case "view" -> stored == null ? null : new In(stored);
             case "write" -> {
                 stored = (byte[]) arguments[2];

@@ -24,6 +24,8 @@ public final class Replicator implements Shards {
     /** A hand-over is a pause for its callers, so one that hangs is ended well inside their five seconds. */
     private static final long HAND_OVER_NANOS = 3_000_000_000L;
 
+    private static final int WANTED_COPIES = 3;
+
     private final Membership membership;
     private final StoredMemory memory;
     private final Site site;
@@ -425,11 +427,20 @@ public final class Replicator implements Shards {
     private boolean dropIfMoved(Replica replica) {
         Entry entry = layout.entry(replica.shard);
         boolean moved = !entry.involves(self) && entry.serving() && entry.whole() && !layout.lacksQuorum(replica.shard);
+        moved &= !mayComeBack(entry);
         if (moved) {
             replicas[replica.shard] = null;
             site.store.drop(replica.shard);
         }
         return moved;
+    }
+
+    /** A node that returns is mostly given its shards again, and need not be sent the cold values that it has kept. */
+    private boolean mayComeBack(Entry entry) {
+        Node node = layout.node(self);
+        return Math.max(entry.voters().size(), entry.target().size()) < WANTED_COPIES
+                && !node.leaving()
+                && node.condition() != Node.Condition.NO_ROOM;
     }
 
     private void receive(long from, In message) {

@@ -95,6 +95,16 @@ class ColdCopiesTest {
     }
 
     @Test
+    void aCopyMayBeLargerThanTheMemoryThatTakesIt() {
+        cluster.keepWarmAtMost(Long.MAX_VALUE);
+        IntStream.range(KEYS, KEYS + 500).forEach(key -> write(key, 20_000));
+        restart(0, new MemoryDisk());
+        cluster.nodes.getFirst().store.limitMemory(4 << 20, 4 << 20);
+        cluster.await("repair", cluster::whole);
+        checkEachCopy();
+    }
+
+    @Test
     void anOldDiskIsSentOnlyTheValuesThatItLacks() {
         MemoryDisk old = cluster.nodes.getFirst().disk.copy();
         for (int i = 0; i < 30; i++) {
@@ -107,6 +117,24 @@ class ColdCopiesTest {
         cluster.await("repair", cluster::whole);
         assertThat(bulkBytes() - before).isBetween(KEYS * 10L, KEYS * VALUE_BYTES / 10L);
         checkEachCopy();
+    }
+
+    @Test
+    void aNodeThatHasBeenReplacedKeepsItsCopiesUntilItIsGivenThemAgain() {
+        Cluster many = new Cluster(1, 3, 3, 24);
+        many.settleAndCheck();
+        FakeNode away = many.nodes.getFirst();
+        many.crash(0, 0);
+        many.await(
+                "two voters",
+                () -> IntStream.range(0, 24)
+                        .allMatch(shard ->
+                                many.entry(shard).whole() && many.voters(shard).size() == 2));
+        many.restart(0, away.disk);
+        many.await("repair", () -> {
+            assertThat(many.nodes.getFirst().store.shards()).hasSize(24);
+            return many.whole();
+        });
     }
 
     @Test

@@ -5,7 +5,9 @@ import dev.weft.thread.api.Directory;
 import dev.weft.thread.call.DirectoryOps;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.ThreadSegment;
+import dev.weft.wire.In;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 
@@ -25,13 +27,22 @@ interface DirectoryFacade extends Directory, Facade {
     default List<Ref> refs(String type) {
         ThreadSegment segment = process().segment();
         List<Ref> refs = new ArrayList<>();
-        for (int shard = 0; shard == 0 || shard < process().shardCount(); ) {
+        BitSet listed = new BitSet();
+        // A cluster that has never been ready has no shards. The call on the first one waits for that.
+        for (int shard = 0; shard == 0 || shard < process().shardCount(); shard = listed.nextClearBit(0)) {
+            BitSet wanted = (BitSet) listed.clone();
+            wanted.flip(0, process().shardCount());
             Reply reply = CallParts.of(segment)
                     .calls()
-                    .perform(segment, DirectoryOps.LIST, Ref.of(type, Integer.toString(shard)), Reply.EMPTY);
+                    .perform(
+                            segment,
+                            DirectoryOps.LIST_SERVED,
+                            Ref.of(type, Integer.toString(shard)),
+                            wanted.toByteArray());
             if (reply.kind() == Reply.Kind.DONE) {
-                refs.addAll(DirectoryOps.listed(reply, this::exists));
-                shard++;
+                In in = new In(reply.payload());
+                listed.or(BitSet.valueOf(in.bytes()));
+                refs.addAll(DirectoryOps.listed(in, this::exists));
             }
         }
         return refs;

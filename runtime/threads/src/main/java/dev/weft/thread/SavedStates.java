@@ -66,7 +66,9 @@ public final class SavedStates {
     public List<String> keys(String storedName, int page) {
         Ref shard = Ref.of(storedName, Integer.toString(page / PAGES_OF_A_SHARD));
         Out share = new Out().varint(page % PAGES_OF_A_SHARD).varint(PAGES_OF_A_SHARD);
-        return DirectoryOps.listed(ask(DirectoryOps.LIST, shard, share.toBytes()), runtime::exists).stream()
+        return DirectoryOps.listed(
+                        new In(ask(DirectoryOps.LIST, shard, share.toBytes()).payload()), runtime::exists)
+                .stream()
                 .map(Ref::key)
                 .toList();
     }

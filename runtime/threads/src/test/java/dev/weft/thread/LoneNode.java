@@ -306,6 +306,7 @@ final class LoneNode implements AutoCloseable {
             case "size", "count" -> 1L;
             case "isAtHand", "fetch" -> true;
             case "firstByte" -> stored == null ? -1 : stored[0] & 0xFF;
+            case "version" -> stored == null ? 0L : 1L;
             case "length" -> stored == null ? 0 : stored.length;
             case "coldUse" -> Store.ColdUse.NONE;
             case "view" -> stored == null ? null : new In(stored);

@@ -89,22 +89,19 @@ final class Cooler {
 
     /** Whether memory fills faster than it makes room, though it can. */
     boolean isBehind() {
-        return isAtWork
-                && !isSpent
-                && loop.nanoTime() - progressNanos < REST_NANOS
-                && budget.percentUsed() >= BEHIND_PERCENT;
+        return isAtWork && !isSpent && loop.nanoTime() - progressNanos < REST_NANOS && isAbove(BEHIND_PERCENT);
     }
 
     /** Memory may have filled. */
     void look() {
-        if (isAtWork || (mostWarmBytes == Long.MAX_VALUE && budget.percentUsed() < GENTLE_PERCENT)) {
+        if (isAtWork || (mostWarmBytes == Long.MAX_VALUE && !isAbove(GENTLE_PERCENT))) {
             return;
         }
         if (!dueKinds().isEmpty()) {
             isAtWork = true;
             progressNanos = loop.nanoTime();
             loop.schedule(0, this::step);
-        } else if (!isLookDue && budget.percentUsed() >= GENTLE_PERCENT) {
+        } else if (!isLookDue && isAbove(GENTLE_PERCENT)) {
             isLookDue = true;
             loop.schedule(GENTLE_ROUND_NANOS, () -> {
                 isLookDue = false;
@@ -122,15 +119,24 @@ final class Cooler {
         List<Hand.Kind> kinds = new ArrayList<>();
         if (warm > budget.leastSize() / WARM_ONE_IN) {
             MemoryBudget.Amount room =
-                    budget.roomBelow(loop.nanoTime() - gentleFromNanos >= 0 ? GENTLE_PERCENT : URGENT_PERCENT);
+                    roomBelow(loop.nanoTime() - gentleFromNanos >= 0 ? GENTLE_PERCENT : URGENT_PERCENT);
             if (room.offHeap() < 0) {
                 kinds.add(Hand.Kind.CELL);
             }
-            if (room.heap() < 0 && budget.roomBelow(MemoryBudget.CELLS_PERCENT).offHeap() > 0) {
+            if (room.heap() < 0 && roomBelow(MemoryBudget.CELLS_PERCENT).offHeap() > 0) {
                 kinds.add(Hand.Kind.LARGE);
             }
         }
         return kinds;
+    }
+
+    private MemoryBudget.Amount roomBelow(int percent) {
+        return budget.roomBelow(percent).minus(shelves.stagedMemory());
+    }
+
+    private boolean isAbove(int percent) {
+        MemoryBudget.Amount room = roomBelow(percent);
+        return room.heap() < 0 || room.offHeap() < 0;
     }
 
     private void step() {

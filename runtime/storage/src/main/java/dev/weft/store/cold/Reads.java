@@ -72,9 +72,9 @@ final class Reads {
      */
     void fetch(List<ColdEntry> entries, boolean isUrgent, BiConsumer<ColdEntry, IOException> failures, Runnable then) {
         Set<Job> awaited = new LinkedHashSet<>();
-        Job job = new Job(failures);
+        Job job = new Job(failures, false);
         for (ColdEntry entry : entries) {
-            job = job.entries.size() < MOST_IN_A_JOB ? job : new Job(failures);
+            job = job.entries.size() < MOST_IN_A_JOB ? job : new Job(failures, true);
             if (jobs.putIfAbsent(entry.location(), job) == null) {
                 job.add(entry, isUrgent ? urgent : others);
             }
@@ -104,7 +104,7 @@ final class Reads {
         }
         while (!others.isEmpty()
                 && idle.size() > workerCount / 2
-                && bytesUnderWay + cache.unseenBytes() < mostBytes / 2) {
+                && (others.element().followsAnother || bytesUnderWay + cache.unseenBytes() < mostBytes / 2)) {
             start(others.remove());
         }
     }
@@ -154,7 +154,11 @@ final class Reads {
         final BiConsumer<ColdEntry, IOException> failures;
         long bytes;
 
-        Job(BiConsumer<ColdEntry, IOException> failures) {
+        /** Its fetch has begun, and takes nothing from the cache until this has ended too. So it must not wait for room there. */
+        final boolean followsAnother;
+
+        Job(BiConsumer<ColdEntry, IOException> failures, boolean followsAnother) {
+            this.followsAnother = followsAnother;
             this.failures = failures;
         }
 

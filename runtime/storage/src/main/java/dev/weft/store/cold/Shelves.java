@@ -1,5 +1,6 @@
 package dev.weft.store.cold;
 
+import dev.weft.store.memory.MemoryBudget;
 import java.util.List;
 
 /** What this package needs of the store around it. */
@@ -9,6 +10,9 @@ public interface Shelves {
 
     /** The part of their tables' bytes that is of warm entries. */
     long warmBytes();
+
+    /** What the staged copies take, which the budget leaves out. */
+    MemoryBudget.Amount stagedMemory();
 
     /** Runs the action once the log has every change so far on disk, and not inside this call. */
     void whenDurable(Runnable action);

@@ -3,6 +3,7 @@ package dev.weft.store.log;
 import dev.weft.loop.Loop;
 import dev.weft.store.cold.Shelf;
 import dev.weft.store.cold.Shelves;
+import dev.weft.store.memory.MemoryBudget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +47,11 @@ final class StoreShelves implements Shelves {
     @Override
     public long warmBytes() {
         return contents.warmBytes();
+    }
+
+    @Override
+    public MemoryBudget.Amount stagedMemory() {
+        return contents.stagedMemory();
     }
 
     @Override

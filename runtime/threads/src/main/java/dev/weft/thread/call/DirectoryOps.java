@@ -2,6 +2,7 @@ package dev.weft.thread.call;
 
 import dev.weft.model.Ref;
 import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.causality.SaveTracker;
 import dev.weft.thread.change.Intent;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
@@ -12,7 +13,11 @@ import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.transaction.Decisions;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -22,17 +27,33 @@ public final class DirectoryOps {
     public static final Op EXISTS = Op.onObject(7);
     public static final Op DELETE = Op.onObject(8);
 
-    /** Lists one shard's objects of a class. */
+    /** Lists a class's objects in one of some equal shares of a shard. */
     public static final Op LIST = Op.onShard(11);
+
+    /**
+     * Lists them in the whole shard, and in others that its node serves. So a small class costs one call for each node. The request
+     * is the set of the shards that are wanted, and the reply begins with the set of those that it has.
+     */
+    public static final Op LIST_SERVED = Op.onShard(52);
+
+    /** No further shard is added to a reply of this size. */
+    private static final int AMPLE_BYTES = 32 << 10;
 
     private final LocalMember local;
     private final ResidentObjects residents;
     private final Entries entries;
     private final Deletions deletions;
     private final Decisions decisions;
+    private final SaveTracker saveTracker;
 
     public DirectoryOps(
-            LocalMember local, ResidentObjects residents, Entries entries, Deletions deletions, Decisions decisions) {
+            LocalMember local,
+            ResidentObjects residents,
+            Entries entries,
+            Deletions deletions,
+            Decisions decisions,
+            SaveTracker saveTracker) {
+        this.saveTracker = saveTracker;
         this.decisions = decisions;
         this.local = local;
         this.residents = residents;
@@ -43,8 +64,8 @@ public final class DirectoryOps {
     public void register(Operations operations) {
         operations.onObject(EXISTS, (route, resident, _) -> Reply.of(exists(route.segment, resident)));
         operations.onObject(DELETE, (route, resident, _) -> Reply.of(deletions.delete(route.segment, resident)));
-        operations.onWholeShard(
-                LIST, (route, share) -> list(route.segment, route.shard, route.ref.type(), new In(share)));
+        operations.onWholeShard(LIST, (route, share) -> listShare(route, new In(share)));
+        operations.on(LIST_SERVED, (route, wanted) -> listServed(route, BitSet.valueOf(wanted)));
     }
 
     /**
@@ -73,10 +94,10 @@ public final class DirectoryOps {
         return hold == null || resident.holder() == segment ? null : hold.intent();
     }
 
-    /** Reads the reply to {@link #LIST}. A key that holds an intent may be no object's, so each such is asked. */
-    public static List<Ref> listed(Reply reply, Predicate<Ref> exists) {
+    /** Reads the keys in a reply. One that holds an intent may be no object's, so each such is asked. */
+    public static List<Ref> listed(In in, Predicate<Ref> exists) {
         List<Ref> refs = new ArrayList<>();
-        for (In in = new In(reply.payload()); in.remaining() > 0; ) {
+        while (in.remaining() > 0) {
             Ref ref = Ref.read(in);
             if (!in.bool() || exists.test(ref)) {
                 refs.add(ref);
@@ -85,12 +106,44 @@ public final class DirectoryOps {
         return refs;
     }
 
-    /** The request is empty, or names one of some equal shares of the shard. */
-    private Reply list(ThreadSegment segment, int shard, String type, In share) {
-        List<Ref> refs = share.remaining() == 0
-                ? local.shards().refs(shard, Ref.prefix(type))
-                : local.shards().refs(shard, Ref.prefix(type), share.count(), share.count());
-        Out out = new Out();
+    private Reply listShare(Route route, In share) {
+        Out keys = new Out();
+        List<Ref> refs = local.shards().refs(route.shard, Ref.prefix(route.ref.type()), share.count(), share.count());
+        write(route.segment, route.shard, refs, keys);
+        return Reply.done(keys.toBytes());
+    }
+
+    /** It is answered once each shard's own log has saved all that was written before its listing. */
+    private Reply listServed(Route route, BitSet wanted) {
+        byte[] prefix = Ref.prefix(route.ref.type());
+        Out keys = new Out();
+        BitSet listed = new BitSet();
+        LongList written = new LongArrayList();
+        try (var _ = local.loop.lock()) {
+            if (!local.serves(route.shard) || !local.membership.leased()) {
+                return Operations.ELSEWHERE;
+            }
+            for (int shard = route.shard;
+                    shard >= 0 && keys.size() < AMPLE_BYTES;
+                    shard = wanted.nextSetBit(shard + 1)) {
+                if (local.serves(shard)) {
+                    write(route.segment, shard, local.shards().refs(shard, prefix), keys);
+                    listed.set(shard);
+                    written.add(local.shards().written(shard));
+                    local.shards().hurry(shard);
+                }
+            }
+        }
+        LongIterator stamps = written.iterator();
+        return listed.stream().allMatch(shard -> saveTracker.awaitSavedAtHome(route.segment, shard, stamps.nextLong()))
+                ? Reply.done(new Out()
+                        .bytes(listed.toByteArray())
+                        .raw(keys.array(), 0, keys.size())
+                        .toBytes())
+                : Operations.ELSEWHERE;
+    }
+
+    private void write(ThreadSegment segment, int shard, List<Ref> refs, Out out) {
         for (Ref ref : refs) {
             ResidentObject resident = residents.get(shard, ref);
             if (resident == null || resident.holder() != segment || resident.exists()) {
@@ -98,6 +151,5 @@ public final class DirectoryOps {
                 out.bool(Intent.beginsWith(local.shards().firstByte(shard, ref)));
             }
         }
-        return Reply.done(out.toBytes());
     }
 }

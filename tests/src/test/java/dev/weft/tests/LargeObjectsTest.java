@@ -17,7 +17,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -27,6 +30,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** A large plain object is saved by patches. A twin in the client's heap says what it must hold. */
@@ -275,6 +279,65 @@ class LargeObjectsTest {
         }
     }
 
+    /** It never answers 0, so a map takes any number of like keys. */
+    static final class ByArrival implements Comparator<Integer> {
+        @Override
+        @SuppressWarnings("ComparisonContractViolated")
+        public int compare(Integer one, Integer other) {
+            return one < other ? -1 : 1;
+        }
+    }
+
+    @Shared
+    static class Yard {
+        private final long[] loads = new long[SIZE];
+        private final Map<Lane, String> lanes = new HashMap<>();
+        private final Map<Route, String> routes = new LinkedHashMap<>();
+        private final TreeMap<Integer, String> arrivals = new TreeMap<>(new ByArrival());
+        private final List<String> stops = new ArrayList<>(List.of("Kiel"));
+
+        Yard() {
+            for (int i = 0; i < 1000; i++) {
+                lanes.put(new Lane(i), "lane " + i);
+                routes.put(new Route(i == 500 ? stops : new ArrayList<>(List.of("stop " + i))), "route " + i);
+                arrivals.put(i / 250, "due");
+            }
+        }
+
+        synchronized void load() {
+            loads[0]++;
+        }
+
+        synchronized void dropOneRouteAndExtendAnother() {
+            routes.remove(new Route(List.of("stop 100")));
+            stops.add("Oslo");
+        }
+
+        synchronized @Nullable String routeFromKiel() {
+            return routes.get(new Route(List.of("Kiel")));
+        }
+
+        synchronized void dropLane(int number) {
+            lanes.remove(new Lane(number));
+        }
+
+        synchronized void renumber(int from, int to) {
+            for (Lane lane : lanes.keySet()) {
+                if (lane.number == from) {
+                    lane.number = to;
+                }
+            }
+        }
+
+        synchronized void unloadUpTo(int hour) {
+            arrivals.headMap(hour).replaceAll((_, _) -> "done");
+        }
+
+        synchronized long unloaded() {
+            return Collections.frequency(arrivals.values(), "done");
+        }
+    }
+
     private final Data twin = new Data();
 
     /** The second save gives it its shadows. */
@@ -392,11 +455,7 @@ class LargeObjectsTest {
     private static void changeAndUndo(Network network, Runnable change) {
         network.load();
         network.load();
-        assertThatThrownBy(() -> Weft.atomically(() -> {
-                    change.run();
-                    throw new IllegalStateException("changed its mind");
-                }))
-                .hasMessage("changed its mind");
+        undo(change);
     }
 
     @Test
@@ -406,6 +465,45 @@ class LargeObjectsTest {
         Network other = Weft.get(Network.class, "extended");
         changeAndUndo(other, other::extendRoute);
         assertThat(List.of(one.names(), other.names())).containsOnly("lane 0, north");
+    }
+
+    private static Yard yard(String key) {
+        Yard yard = Weft.get(Yard.class, key);
+        for (int i = 0; i < 3; i++) {
+            yard.load();
+        }
+        return yard;
+    }
+
+    private static void undo(Runnable change) {
+        assertThatThrownBy(() -> Weft.atomically(() -> {
+                    change.run();
+                    throw new IllegalStateException("changed its mind");
+                }))
+                .hasMessage("changed its mind");
+    }
+
+    @Test
+    void soIsOneThatStayedInATableWhichTheUndoingFillsAnew() {
+        Yard yard = yard("routes");
+        undo(yard::dropOneRouteAndExtendAnother);
+        assertThat(yard.routeFromKiel()).isEqualTo("route 500");
+    }
+
+    @Test
+    void aKeyWhoseRemovalWasUndoneMayStillNotBecomeEqualToAnother() {
+        Yard yard = yard("lanes");
+        undo(() -> yard.dropLane(7));
+        assertThatThrownBy(() -> yard.renumber(7, 8)).isInstanceOf(RefusedError.class);
+    }
+
+    @Test
+    void aChangeToARangeIsSavedThoughTheComparatorFindsNoKey() {
+        Yard yard = yard("arrivals");
+        yard.unloadUpTo(1);
+        assertThat(yard.unloaded()).isEqualTo(500);
+        assertThat(Weft.scan(Yard.class, one -> Weft.keyOf(one).equals("arrivals"), Yard::unloaded))
+                .containsExactly(500L);
     }
 
     @Test

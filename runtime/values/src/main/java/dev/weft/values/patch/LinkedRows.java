@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,6 +100,13 @@ final class LinkedRows extends Rows {
             }
         } else if (chain instanceof Chain.LinkedHash) {
             markEnds(); // a put may move its key to an end, and drop the eldest
+        } else if (chain instanceof Chain.Tree
+                && call.change() == Change.UNKNOWN
+                && receiver instanceof SortedMap<?, ?> range) {
+            // A comparator need not find the keys that are there. A tree's entries are its nodes.
+            if (!Keys.ask(codecs, () -> range.entrySet().stream().allMatch(this::markOwnNode))) {
+                return false;
+            }
         }
         return Keys.all(call, shadow.value, codecs, this::markKey);
     }
@@ -143,6 +151,11 @@ final class LinkedRows extends Rows {
     private boolean markKey(@Nullable Object key) {
         chain.around(key, this::markNode);
         return true;
+    }
+
+    private boolean markOwnNode(Object node) {
+        markNode(node);
+        return chain.key.isOf(node);
     }
 
     private void markNode(@Nullable Object node) {

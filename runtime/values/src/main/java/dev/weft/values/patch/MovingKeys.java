@@ -3,7 +3,9 @@ package dev.weft.values.patch;
 import dev.weft.values.bytecode.HashUse;
 import dev.weft.values.codec.TypeCodec;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,9 @@ final class MovingKeys {
 
     /** The hash of each key that has been touched, from before that. */
     private Map<Shadow, Integer> hashes = new HashMap<>();
+
+    /** The keys that the latest patch takes out. They stay keys unless that is adopted. */
+    private Set<Shadow> takenOut = new HashSet<>();
 
     private boolean hasMoved;
 
@@ -39,10 +44,14 @@ final class MovingKeys {
         }
     }
 
+    void beginPatch() {
+        takenOut = takenOut.isEmpty() ? takenOut : new HashSet<>();
+    }
+
     void removed(Shadow holder, int at, @Nullable Object part) {
         Shadow shadow = holder.isHashKey(at) ? shadows.maybeOfPart(part) : null;
         if (shadow != null) {
-            shadow.isKey = false;
+            takenOut.add(shadow);
         }
     }
 
@@ -54,7 +63,7 @@ final class MovingKeys {
 
     void requireInPlace() {
         hashes.forEach((key, hash) ->
-                hasMoved |= key.isKey && !Keys.ask(shadows.codecs, () -> key.value.hashCode() == hash));
+                hasMoved |= !takenOut.contains(key) && !Keys.ask(shadows.codecs, () -> key.value.hashCode() == hash));
         if (hasMoved) {
             throw new PatchWriter.NeedsWholeSave();
         }
@@ -66,6 +75,7 @@ final class MovingKeys {
     }
 
     void adopt() {
+        takenOut.forEach(key -> key.isKey = false);
         hashes = hashes.isEmpty() ? hashes : new HashMap<>();
     }
 }

@@ -218,6 +218,7 @@ public final class Shadows {
             throw new PatchWriter.NeedsWholeSave();
         }
         touchUnreported();
+        keys.beginPatch();
         isLooking = true;
         try {
             PatchWriter patch = new PatchWriter(this);

@@ -52,8 +52,9 @@ final class TakingBack implements Places.Findings {
         }
         return Keys.ask(shadows.codecs, () -> {
             touched.forEach(back::fieldsOrElements);
-            touched.stream().filter(shadow -> shadow.collectionCodec() != null).forEach(back::collection);
-            return true;
+            return touched.stream()
+                    .filter(shadow -> shadow.collectionCodec() != null)
+                    .allMatch(back::collection);
         });
     }
 
@@ -131,7 +132,8 @@ final class TakingBack implements Places.Findings {
         }
     }
 
-    private void collection(Shadow shadow) {
+    /** False if it would have to hash a key that may not be back yet. The table is then left as it differs, for the general undoing to see. */
+    private boolean collection(Shadow shadow) {
         if (findsPlaces(shadow)) {
             List<Row> found = List.copyOf(rows);
             if (shadow.value instanceof Map || shadow.value instanceof Set) {
@@ -141,13 +143,17 @@ final class TakingBack implements Places.Findings {
                 found.reversed().forEach(row -> inSequence(shadow, row));
             }
             if (findsPlaces(shadow) && rows.isEmpty()) {
-                return;
+                return true;
             }
         }
         if (shadow.codec instanceof CollectionCodec codec && codec.is(TypeCodec.REFILLABLE)) {
             shadow.isWhole = true;
+            if (touchedHashKeys(shadow).anyMatch(this::mayHaveOtherHash)) {
+                return false;
+            }
             codec.refillInPlace(shadow.value, shadow.allParts());
         }
+        return true;
     }
 
     /** A linked table would have a key at its end once it is put back. In any other, that gives the bucket its old order. */

@@ -53,6 +53,9 @@ final class Carrier {
     /** Its CPU time when the watchdog last found it overdue. The watchdog's own. */
     long cpuNanosWhenOverdue;
 
+    /** A stretch that has been asked to yield in vain, and may go on. The watchdog's own. */
+    long deafStretch;
+
     private final AtomicLong stretch = new AtomicLong();
     private long sinceNanos;
 

@@ -82,6 +82,9 @@ final class Scheduler {
     /** A thread computes once it has used up so many slices in a row. A slice is wall time, so fewer would catch short calls. */
     private static final int SLICES_OF_COMPUTING = 3;
 
+    /** About what those slices take. */
+    private static final long COMPUTING_NANOS = 4_500_000;
+
     /** How long a thread that its gate refused may wait for its next try. */
     static final long RETRY_NANOS = 500_000;
 
@@ -264,21 +267,37 @@ final class Scheduler {
         return false;
     }
 
-    void leaveLowCarrier() {
+    /** Returns whether the thread has computed there. It may only have been expected to. */
+    boolean leaveLowCarrier() {
         if (!pool.mayHaveLow()) {
-            return;
+            return false;
         }
         for (Carrier carrier : pool.carriers) {
             Task task = carrier.task;
             if (task != null && task.thread == Thread.currentThread()) {
-                if (carrier.role == Carrier.Role.COMPUTER || carrier.role == Carrier.Role.STUCK) {
-                    task.yields = true;
-                    task.hasComputed = true;
-                    Thread.yield();
-                    task.hasComputed = false;
+                if (carrier.role != Carrier.Role.COMPUTER && carrier.role != Carrier.Role.STUCK) {
+                    return false;
                 }
-                return;
+                boolean wasLong = task.wasPreempted || System.nanoTime() - carrier.sinceNanos() > COMPUTING_NANOS;
+                task.wasPreempted = false;
+                task.yields = true;
+                task.hasComputed = true;
+                Thread.yield();
+                task.hasComputed = false;
+                return wasLong;
             }
+        }
+        return false;
+    }
+
+    /** The calling thread may compute next. It goes on on a helper, or if that is as good as sure on a computer. */
+    void stepAside(Task task, boolean isSure) {
+        if (task.hurriedStretches == 0) {
+            task.wasPreempted = false;
+            task.yields = true;
+            task.expectedSlices = isSure ? SLICES_OF_COMPUTING : 1;
+            Thread.yield();
+            task.expectedSlices = 0;
         }
     }
 
@@ -567,7 +586,11 @@ final class Scheduler {
         task.usedSlices = 0; // another carrier may have the task as soon as it has parked
         boolean again = task.run();
         long flags = carrier.end();
-        if (again && flags != 0 && !task.hasComputed) {
+        if (again && task.expectedSlices > 0) {
+            task.usedSlices = task.expectedSlices;
+            preempt(carrier, task);
+        } else if (again && flags != 0 && !task.hasComputed) {
+            task.wasPreempted = true;
             task.usedSlices = Math.min(usedSlices + 1, SLICES_OF_COMPUTING);
             preempt(carrier, task);
         } else if (again) {

@@ -47,6 +47,12 @@ final class Task extends VirtualThreads.Scheduled implements Ready {
     /** It yields only to leave a carrier that may be ranked low, and so is ready, not pre-empted. */
     boolean hasComputed;
 
+    /** It yields only since it is expected to use up that many, or else this is 0. */
+    int expectedSlices;
+
+    /** It has used up a slice since it last stepped aside or left a low carrier. */
+    boolean wasPreempted;
+
     /** The leader, while that runs the task in its turn in the queue. Only then may the thread take over a job. */
     @Nullable
     Carrier leader;

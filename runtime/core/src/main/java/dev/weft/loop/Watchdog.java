@@ -35,6 +35,12 @@ final class Watchdog {
     /** Attention slows all woven code, so a stuck thread is asked to yield only on one tick in this many. */
     private static final int TICKS_PER_REMINDER = 16;
 
+    /**
+     * A computer keeps its role this long with code that does not yield. More carriers than cores would finish nothing sooner, and each pause of
+     * the JVM waits until every one of them has had a core.
+     */
+    private static final long PATIENCE_NANOS = 1_000_000_000;
+
     private static final long JAM_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final long STANDSTILL_NANOS = 200_000_000;
@@ -152,11 +158,16 @@ final class Watchdog {
                 carrier.toggle(stretch, Carrier.OVERDUE);
             }
         } else if (overdue) {
-            if (hasComputed(carrier, os) || (!awaitsLoopLock(carrier) && os.isBlocked())) {
+            boolean hasComputed = hasComputed(carrier, os);
+            if (hasComputed && carrier.role == Carrier.Role.COMPUTER && now - stretch < PATIENCE_NANOS) {
+                carrier.deafStretch = stretch ^ Carrier.OVERDUE;
+                carrier.toggle(stretch, Carrier.OVERDUE);
+            } else if (hasComputed || (!awaitsLoopLock(carrier) && os.isBlocked())) {
                 scheduler.pool.relieve(carrier, stretch);
                 alert();
             }
-        } else if (shouldYield(carrier, now - stretch)) {
+        } else if (shouldYield(carrier, now - stretch)
+                && (stretch != carrier.deafStretch || ticks % TICKS_PER_REMINDER == 0)) {
             tickNanos = Math.min(tickNanos, SLICE_NANOS);
             carrier.toggle(stretch, Carrier.OVERDUE);
             carrier.cpuNanosWhenOverdue = os.cpuNanos();

@@ -2,12 +2,15 @@ package dev.weft.loop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,6 +73,40 @@ class RankingTest {
         stop = true;
         for (CompletableFuture<Integer> rank : afterwards) {
             assertThat(rank.get()).isEqualTo(USUAL);
+        }
+    }
+
+    /** Each call computes until the loop has had a turn without it. So if the first has begun on the leader, that has been replaced. */
+    @Test
+    void aMethodThatHasComputedDoesNotBeginOnTheLeaderAgain() throws Exception {
+        ComputeHistory history = new ComputeHistory();
+        for (int call = 0; call < 12; call++) {
+            CompletableFuture<Boolean> changedCarriers = new CompletableFuture<>();
+            start(() -> {
+                int before = carrierId();
+                history.begin();
+                boolean changed = carrierId() != before;
+                CountDownLatch turned = new CountDownLatch(1);
+                loop.execute(turned::countDown);
+                for (long until = System.nanoTime() + 10_000_000;
+                        turned.getCount() > 0 || System.nanoTime() - until < 0; ) {
+                    Thread.onSpinWait();
+                }
+                history.end();
+                changedCarriers.complete(changed);
+            });
+            assertThat(changedCarriers.get())
+                    .as("whether call %d has stepped aside", call)
+                    .isEqualTo(call > 0);
+        }
+    }
+
+    private static int carrierId() {
+        try {
+            return Integer.parseInt(
+                    "" + Path.of("/proc/thread-self").toRealPath().getFileName());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

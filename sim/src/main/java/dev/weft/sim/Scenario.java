@@ -81,6 +81,7 @@ enum Scenario {
     EDITS_MEET_CALLS(5, scripts -> scripts.holds().editsMeetCalls()),
     FAULTS_MEET_EDITS(5, scripts -> scripts.holds().faultsMeetEdits()),
     DEATHS_MEET_EDITS(5, scripts -> scripts.halfEdits().deathsMeetEdits()),
+    FAULTS_MEET_COMMITS(5, scripts -> scripts.commits().faultsMeetCommits()),
     SHORT_LAPSE(40, Scripts::shortLapse),
     CONTROLLERS_FREEZE(12, scripts -> scripts.lapses().controllersFreeze()),
     EVERYTHING_FREEZES(5, scripts -> scripts.lapses().everythingFreezes()),

@@ -158,7 +158,8 @@ final class Simulation {
 
     private void strikeAndAudit() {
         workload.begin(cluster);
-        if (scenario == Scenario.TRANSFERS) {
+        boolean hasBank = scenario == Scenario.TRANSFERS || scenario == Scenario.FAULTS_MEET_COMMITS;
+        if (hasBank) {
             bank.begin(cluster, weather);
             workload.burstWith(bank::burst);
         } else if (scenario == Scenario.SUBMISSIONS) {
@@ -180,7 +181,7 @@ final class Simulation {
         finishPlans();
         workload.audit();
         finishPlans();
-        if (scenario == Scenario.TRANSFERS && timeline.violation() == null) {
+        if (hasBank && timeline.violation() == null) {
             bank.close(cluster, DRAIN_LIMIT_NANOS);
         } else if (scenario == Scenario.SUBMISSIONS && timeline.violation() == null) {
             errands.close(cluster, DRAIN_LIMIT_NANOS);

@@ -41,6 +41,11 @@ class SimulationTest {
     }
 
     @Test
+    void andThroughFaultsThatMeetTheirCommits() throws InterruptedException {
+        assertPasses(20, Scenario.FAULTS_MEET_COMMITS);
+    }
+
+    @Test
     void submissionsEndOnceThroughRandomFaults() throws InterruptedException {
         assertPasses(30, Scenario.SUBMISSIONS);
     }

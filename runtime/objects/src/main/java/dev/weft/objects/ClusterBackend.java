@@ -16,6 +16,7 @@ import dev.weft.spi.Signals;
 import dev.weft.spi.SubmissionRules;
 import dev.weft.spi.TimerOwner;
 import dev.weft.thread.api.MakingFailure;
+import dev.weft.thread.api.Sited;
 import dev.weft.thread.api.Threads;
 import dev.weft.thread.jvm.ClassInits;
 import dev.weft.thread.state.Outcome;
@@ -187,20 +188,22 @@ final class ClusterBackend implements Backend {
     public <V extends @Nullable Object, X extends Exception> V atomically(@Nullable String id, Action<V, X> body)
             throws X {
         requireFreeToAct();
-        Action<V, X> whole = Tasks.leavingItsFrames(body);
-        return id == null ? threads.atomically(whole) : once(id, whole);
+        Action<V, X> whole =
+                Tasks.leavingItsFrames(threads.transaction() == null ? new FinalCalls.Whole<>(body) : body);
+        return id == null ? threads.atomically(new Sited<>(body.getClass(), whole)) : once(id, body.getClass(), whole);
     }
 
     /** The call that runs the body gets the very result, and a repeat gets a copy. */
     @SuppressWarnings({"unchecked", "NullAway"}) // the same ID stands for the same work, whose result may be null
-    private <V extends @Nullable Object, X extends Exception> V once(String id, Action<V, X> body) throws X {
+    private <V extends @Nullable Object, X extends Exception> V once(String id, Object site, Action<V, X> body)
+            throws X {
         IdentityHashMap<byte[], V> results = new IdentityHashMap<>(1);
-        byte[] recorded = threads.atomically(id, space.submitted.keeper(), () -> {
+        byte[] recorded = threads.atomically(id, space.submitted.keeper(), new Sited<byte[], X>(site, () -> {
             V result = body.run();
             byte[] copy = space.messages.returned(result, "the result of a transaction with an ID");
             results.put(copy, result);
             return copy;
-        });
+        }));
         try {
             return results.containsKey(recorded) ? results.get(recorded) : (V) space.messages.value(recorded);
         } catch (RefusedError unreadable) {

@@ -9,6 +9,7 @@ import dev.weft.thread.fencing.Fencing;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.save.UnlockedWrites;
 import dev.weft.thread.state.ThreadSegment;
+import dev.weft.thread.transaction.LastCalls;
 import dev.weft.thread.transaction.Transactions;
 
 /** The parts of one incarnation through which a thread uses objects. */
@@ -22,7 +23,8 @@ record CallParts(
         Causality causality,
         ResidentObjects residents,
         Fencing fencing,
-        Transactions transactions) {
+        Transactions transactions,
+        LastCalls lastCalls) {
 
     /** Those of the segment's own incarnation, which may be over. */
     static CallParts of(ThreadSegment segment) {

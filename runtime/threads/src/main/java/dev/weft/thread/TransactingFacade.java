@@ -1,14 +1,17 @@
 package dev.weft.thread;
 
 import dev.weft.Action;
+import dev.weft.model.Ref;
+import dev.weft.thread.api.Calling;
 import dev.weft.thread.api.Transacting;
 import dev.weft.thread.change.IdKeeper;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.Transaction;
+import dev.weft.thread.transaction.LastCalls;
 import org.jspecify.annotations.Nullable;
 
 /** How {@link ThreadRuntime} implements {@link Transacting}. */
-interface TransactingFacade extends Transacting, Facade {
+interface TransactingFacade extends Transacting, Calling, Facade {
     @Override
     default <V extends @Nullable Object, X extends Exception> V atomically(Action<V, X> body) throws X {
         ThreadSegment segment = process().segment();
@@ -25,6 +28,19 @@ interface TransactingFacade extends Transacting, Facade {
             throws X {
         ThreadSegment segment = process().segment();
         return CallParts.of(segment).transactions().runOnce(segment, id, keeper, body);
+    }
+
+    @Override
+    default boolean mayCallLast() {
+        return LastCalls.mayMakeOne(process().segments().get());
+    }
+
+    @Override
+    default byte[] callLast(Ref target, byte[] request, byte @Nullable [] result, boolean isUnguarded) {
+        ThreadSegment segment = process().segment();
+        return CallParts.of(segment)
+                .lastCalls()
+                .call(segment, target, result, isUnguarded, () -> call(target, request));
     }
 
     @Override

@@ -11,7 +11,7 @@ final class Account {
     static final long BOOKINGS = 1;
     static final long NOTES = 2;
 
-    private static final int FORMAT = 9;
+    static final int FORMAT = 9;
 
     long balance;
     List<Long> transfers = new ArrayList<>();

@@ -4,6 +4,7 @@ import dev.weft.RefusedError;
 import dev.weft.ThreadFailedError;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
+import dev.weft.sim.bank.BankApplication.Declined;
 import dev.weft.sim.bank.Books.Transfer;
 import dev.weft.sim.cluster.Cluster;
 import dev.weft.sim.cluster.MemberHost;
@@ -15,6 +16,7 @@ import dev.weft.spi.Signals;
 import dev.weft.thread.ObjectViews;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.change.TransactionKeys;
+import dev.weft.thread.state.CallKind;
 import dev.weft.thread.state.FrameReports;
 import dev.weft.thread.state.ThreadSegments;
 import dev.weft.wire.In;
@@ -179,6 +181,7 @@ public final class Bank {
             return;
         }
         boolean declines = timeline.chance(0.2);
+        boolean endsWithACall = timeline.chance(0.6);
         start(transfer.toString(), () -> books.failed(transfer), stack -> {
             if (timeline.chance(0.2)) {
                 ThreadId self = stack.threads.current();
@@ -192,6 +195,10 @@ public final class Bank {
             try {
                 stack.threads.atomically(() -> {
                     try {
+                        if (endsWithACall) {
+                            bookLast(stack, transfer, 0, declines);
+                            return true;
+                        }
                         book(stack, transfer, 0);
                     } catch (CancellationException e) {
                         wasCancelled[0] = true;
@@ -205,8 +212,13 @@ public final class Bank {
                 books.require(!wasCancelled[0], transfer + " lost its cancel when it began again");
                 books.committed(transfer);
                 look(timeline.any(accounts));
-            } catch (InterruptedException | CancellationException _) {
+            } catch (InterruptedException | CancellationException | Declined _) {
                 books.undone(transfer);
+                Ref last = accounts.getLast();
+                books.require(
+                        !ACCOUNTS.contains(last)
+                                || !call(stack, last, (_, _, _) -> {}).transfers.contains(transfer.number()),
+                        transfer + " still shows after its undoing");
             }
         });
     }
@@ -219,8 +231,12 @@ public final class Bank {
         });
         start(transfer + " with its ID", again, stack -> {
             byte[] result = stack.threads.atomically("transfer-" + transfer.number(), () -> {
-                book(stack, transfer, 0);
-                return new Out().varint(transfer.number()).toBytes();
+                if (timeline.chance(0.5)) {
+                    bookLast(stack, transfer, 0, false);
+                } else {
+                    book(stack, transfer, 0);
+                }
+                return resultOf(transfer);
             });
             books.require(new In(result).varint() == transfer.number(), transfer + " got another's result");
             books.committed(transfer);
@@ -234,7 +250,7 @@ public final class Bank {
             return;
         }
         Ref ref = transfer.accounts().get(index);
-        long amount = index == 0 ? -transfer.number() : index == 1 ? transfer.number() : 0;
+        long amount = amountOf(transfer, index);
         boolean nests = timeline.chance(0.5);
         boolean comesBack = timeline.chance(0.3);
         call(from, ref, (stack, frame, account) -> {
@@ -253,6 +269,74 @@ public final class Bank {
                 FrameReports.assigning(frame, Account.BOOKINGS);
                 account.balance += amount;
             });
+        }
+    }
+
+    private static byte[] resultOf(Transfer transfer) {
+        return new Out().varint(transfer.number()).toBytes();
+    }
+
+    private static long amountOf(Transfer transfer, int index) {
+        return index == 0 ? -transfer.number() : index == 1 ? transfer.number() : 0;
+    }
+
+    /**
+     * The same, for a caller that does nothing more afterwards. So it ends in a last call, which may be one back into the first account.
+     * Some callers first make a last call that is declined, and only then book their money.
+     */
+    private void bookLast(Stack from, Transfer transfer, int index, boolean declines) {
+        Ref ref = transfer.accounts().get(index);
+        boolean isFinal = index == transfer.accounts().size() - 1;
+        boolean nests = isFinal || timeline.chance(0.6);
+        boolean asksFirst = nests && timeline.chance(0.2);
+        boolean comesBack = isFinal && ACCOUNTS.contains(ref) && timeline.chance(0.3);
+        BankApplication.Code code = (stack, frame, account) -> {
+            FrameReports.assigning(frame, Account.BOOKINGS);
+            account.transfers.add(transfer.number());
+            if (asksFirst) {
+                askInVain(stack, timeline.any(transfer.accounts()));
+                FrameReports.assigning(frame, Account.BOOKINGS);
+            }
+            account.balance += amountOf(transfer, index) + (comesBack ? 1 : 0);
+            if (isFinal && declines) {
+                throw new Declined();
+            } else if (comesBack) {
+                var _ = call(stack, transfer.accounts().getFirst(), true, (_, inner, first) -> {
+                    FrameReports.assigning(inner, Account.BOOKINGS);
+                    first.balance--;
+                });
+            } else if (nests && !isFinal) {
+                bookLast(stack, transfer, index + 1, declines);
+            }
+        };
+        if (timeline.chance(0.1)) {
+            askInVain(from, ref);
+        }
+        requests.add(code);
+        var _ = BankApplication.call(
+                from,
+                ref,
+                requests.size() - 1,
+                !nests ? CallKind.ORDINARY : timeline.chance(0.8) ? CallKind.DECISIVE : CallKind.LAST,
+                resultOf(transfer));
+        if (!nests) {
+            bookLast(from, transfer, index + 1, declines);
+        }
+    }
+
+    private void askInVain(Stack from, Ref ref) {
+        try {
+            requests.add((_, _, _) -> {
+                throw new Declined();
+            });
+            var _ = BankApplication.call(
+                    from,
+                    ref,
+                    requests.size() - 1,
+                    CallKind.LAST,
+                    new Out().varint(Integer.MAX_VALUE).toBytes());
+        } catch (Declined _) {
+            // The transaction goes on.
         }
     }
 
@@ -336,7 +420,7 @@ public final class Bank {
     private void audit(List<Ref> accounts) {
         Books.Known before = books.known();
         start("an audit", () -> {}, stack -> {
-            Map<Ref, Account> seen = stack.threads.atomically(() -> read(stack, accounts));
+            Map<Ref, Account> seen = stack.threads.atomically(() -> read(stack, accounts, timeline.chance(0.5)));
             books.audit(before, seen);
             long sum =
                     seen.values().stream().mapToLong(account -> account.balance).sum();
@@ -370,7 +454,7 @@ public final class Bank {
                         holding(
                                 stack,
                                 pair.getFirst(),
-                                () -> holding(stack, pair.getLast(), () -> read(stack, pair)))));
+                                () -> holding(stack, pair.getLast(), () -> read(stack, pair, false)))));
     }
 
     private static <T> T holding(Stack stack, Ref ref, Supplier<T> block) {
@@ -382,11 +466,13 @@ public final class Bank {
         }
     }
 
-    private Map<Ref, Account> read(Stack stack, List<Ref> accounts) {
+    private Map<Ref, Account> read(Stack stack, List<Ref> accounts, boolean endsBody) {
         Map<Ref, Account> seen = new LinkedHashMap<>();
         for (Ref ref : accounts) {
             boolean exists = ACCOUNTS.contains(ref) || stack.threads.exists(ref);
-            Account account = exists ? call(stack, ref, (_, _, _) -> {}) : new Account();
+            Account account = exists
+                    ? call(stack, ref, endsBody && ref.equals(accounts.getLast()), (_, _, _) -> {})
+                    : new Account();
             books.require(
                     ACCOUNTS.contains(ref) || exists != account.transfers.isEmpty(),
                     ref + " was opened by no transfer");
@@ -398,8 +484,13 @@ public final class Bank {
     // Threads
 
     Account call(Stack from, Ref account, BankApplication.Code code) {
+        return call(from, account, false, code);
+    }
+
+    private Account call(Stack from, Ref account, boolean isLast, BankApplication.Code code) {
         requests.add(code);
-        return BankApplication.call(from, account, requests.size() - 1);
+        return BankApplication.call(
+                from, account, requests.size() - 1, isLast ? CallKind.DECISIVE : CallKind.ORDINARY, null);
     }
 
     void start(String name, Runnable ifFailed, Consumer<Stack> job) {

@@ -16,6 +16,7 @@ import dev.weft.thread.api.Tails;
 import dev.weft.thread.api.Undoing;
 import dev.weft.thread.api.Viewer;
 import dev.weft.thread.base.Retention;
+import dev.weft.thread.state.CallKind;
 import dev.weft.thread.state.Frame;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
@@ -36,10 +37,16 @@ final class BankApplication implements Invoking, Lifecycle, Encoding, Undoing {
         void run(Stack stack, Frame frame, Account account);
     }
 
+    /** What an account throws when it turns a call down. */
+    static final class Declined extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
     static final String TYPE = "Account";
 
     private static final byte[] REFUSED = {};
     private static final byte[] CANCELLED = {0};
+    private static final byte[] DECLINED = {1};
 
     private final Application rest;
     private final Stack stack;
@@ -52,8 +59,14 @@ final class BankApplication implements Invoking, Lifecycle, Encoding, Undoing {
     }
 
     /** Returns the account as the code has left it. */
-    static Account call(Stack from, Ref account, int request) {
-        byte[] reply = from.threads.call(account, new Out().varint(request).toBytes());
+    static Account call(Stack from, Ref account, int request, CallKind kind, byte @Nullable [] result) {
+        byte[] bytes = new Out().varint(request).toBytes();
+        byte[] reply = kind == CallKind.ORDINARY
+                ? from.threads.call(account, bytes)
+                : from.threads.callLast(account, bytes, result, kind == CallKind.DECISIVE);
+        if (Arrays.equals(reply, DECLINED)) {
+            throw new Declined();
+        }
         if (reply.length == 0) {
             throw new RefusedError("by " + account);
         }
@@ -133,7 +146,20 @@ final class BankApplication implements Invoking, Lifecycle, Encoding, Undoing {
     }
 
     @Override
+    public boolean hasReturned(byte[] reply) {
+        return reply.length > 1 && reply[0] == Account.FORMAT;
+    }
+
+    @Override
+    public boolean hasThrown(byte[] reply) {
+        return Arrays.equals(reply, DECLINED) || Arrays.equals(reply, CANCELLED);
+    }
+
+    @Override
     public byte[] failure(Throwable thrown) {
+        if (thrown instanceof Declined) {
+            return DECLINED;
+        }
         if (thrown instanceof CancellationException && stack.threads.transaction() != null) {
             return CANCELLED;
         }

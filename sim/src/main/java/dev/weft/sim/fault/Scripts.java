@@ -82,6 +82,10 @@ public final class Scripts {
         return new HoldScripts(cluster, faults, workload, this);
     }
 
+    public CommitScripts commits() {
+        return new CommitScripts(cluster, faults, workload);
+    }
+
     public ZoneScripts zones() {
         return new ZoneScripts(cluster, faults, workload, this);
     }

@@ -7,9 +7,11 @@ import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.message.TagTable;
 import dev.weft.thread.resident.ColdReads;
+import dev.weft.thread.state.CallKind;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.transaction.KeptMonitors;
+import dev.weft.thread.transaction.LastCalls;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -36,13 +38,20 @@ public final class Operations {
     private final Invocations invocations;
     private final Frames frames;
     private final KeptMonitors kept;
+    private final LastCalls lastCalls;
 
     /** It needs {@link Calls}, which is built later. */
     private @Nullable Resumptions resumptions;
 
     public Operations(
-            LocalMember local, SaveTracker saveTracker, Invocations invocations, Frames frames, KeptMonitors kept) {
+            LocalMember local,
+            SaveTracker saveTracker,
+            Invocations invocations,
+            Frames frames,
+            KeptMonitors kept,
+            LastCalls lastCalls) {
         this.kept = kept;
+        this.lastCalls = lastCalls;
         this.local = local;
         this.saveTracker = saveTracker;
         this.invocations = invocations;
@@ -160,20 +169,28 @@ public final class Operations {
 
     private Reply runInTransaction(Route route, ResidentObject resident) {
         ThreadSegment segment = route.segment;
+        CallKind kind = route.op == Op.INVOKE
+                ? Objects.requireNonNull(segment.transaction()).takeKind(segment.callDepth())
+                : CallKind.ORDINARY;
         boolean isPart;
         try {
-            isPart = kept.enter(segment, resident);
+            isPart = kept.enter(segment, resident, kind);
         } catch (Throwable e) {
             frames.finish(route);
             throw e;
         }
-        try {
+        if (!isPart) {
             return runByTable(route);
-        } finally {
-            if (isPart) {
-                KeptMonitors.doomIfRefused(route.frame);
-                kept.leave(segment, resident);
-            }
         }
+        Reply reply;
+        try {
+            reply = runByTable(route);
+            lastCalls.ended(segment, kind, reply);
+        } finally {
+            KeptMonitors.doomIfRefused(route.frame);
+            kept.leave(segment, resident);
+        }
+        lastCalls.left(segment, kind, reply);
+        return reply;
     }
 }

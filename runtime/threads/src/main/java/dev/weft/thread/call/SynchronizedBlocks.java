@@ -87,7 +87,9 @@ public final class SynchronizedBlocks {
     }
 
     private static boolean isKept(ThreadSegment segment, Ref ref) {
-        return segment.transaction() != null && segment.callChain().keeps(segment.monitorName(ref));
+        Transaction transaction = segment.transaction();
+        return transaction != null
+                && (transaction.isCommitting() || segment.callChain().keeps(segment.monitorName(ref)));
     }
 
     /** Takes the monitor of the frame's own object. A refused release must not undo what the frame wrote before. */

@@ -4,6 +4,7 @@ import dev.weft.thread.change.Decision;
 import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.transaction.Decisions;
+import dev.weft.thread.transaction.Settlements;
 import dev.weft.thread.transaction.Sweeper;
 import dev.weft.thread.transaction.TransactionIds;
 import dev.weft.wire.In;
@@ -16,8 +17,10 @@ public final class TransactionOps {
     private final Entries entries;
     private final TransactionIds ids;
     private final Decisions decisions;
+    private final Settlements settlements;
 
-    public TransactionOps(Entries entries, TransactionIds ids, Decisions decisions) {
+    public TransactionOps(Entries entries, TransactionIds ids, Decisions decisions, Settlements settlements) {
+        this.settlements = settlements;
         this.entries = entries;
         this.ids = ids;
         this.decisions = decisions;
@@ -40,7 +43,10 @@ public final class TransactionOps {
                 Decisions.ASK, (route, request) -> Reply.of(decisions.isStored(route.segment, decision(request))));
         operations.onShard(
                 Decisions.DECIDE,
-                (route, request) -> write(route, () -> decisions.decide(route.segment, new In(request))));
+                (route, request) -> write(route, () -> {
+                    decisions.decide(route.segment, new In(request));
+                    settlements.decided(route.segment, true);
+                }));
         operations.onShard(
                 Decisions.FORGET, (route, request) -> write(route, () -> decisions.delete(decision(request))));
     }

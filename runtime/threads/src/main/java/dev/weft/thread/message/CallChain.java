@@ -4,10 +4,13 @@ import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongPredicate;
 
 /**
  * Where a thread has frames and which monitors it holds, on all members. It is a stack, since Java nests both, and each
@@ -107,6 +110,26 @@ public final class CallChain implements Writable {
     /** Whether the thread's transaction keeps the monitor. */
     public boolean keeps(long monitor) {
         return find(monitor, kept) >= 0;
+    }
+
+    /** The members on which it has a monitor, in order. */
+    public LongSet owners() {
+        LongSet owners = new LongLinkedOpenHashSet(4);
+        for (int i = 0; i < size; i++) {
+            if (monitor(i) != 0) {
+                owners.add(member(i));
+            }
+        }
+        return owners;
+    }
+
+    /** A transaction that is ending has given those monitors up. Their members stay in the chain, in their order. */
+    public void dropHolds(LongPredicate monitors) {
+        for (int i = 0; i < size; i++) {
+            if (monitors.test(monitor(i))) {
+                entries[2 * i + 1] = 0;
+            }
+        }
     }
 
     public boolean holdsAny() {

@@ -17,6 +17,12 @@ public final class KeptHold {
     /** How many operations of the transaction are under way in the object. The last one to end brings the intent up to date. */
     private int operations;
 
+    /** How many more have brought it up to date already, and only await a last call. */
+    private int paused;
+
+    /** That of the outermost of the operations under way. Only the holder uses this. */
+    private CallKind kind = CallKind.ORDINARY;
+
     /** The holder is loading the body, and has changed nothing yet. Its saves are ordinary ones. Only the holder uses this. */
     boolean reloading;
 
@@ -109,6 +115,32 @@ public final class KeptHold {
 
     public int operations() {
         return operations;
+    }
+
+    public void countPaused(int change) {
+        paused += change;
+    }
+
+    /** Whether the holder has no frame in the object. */
+    public boolean isLeft() {
+        return operations == 0 && paused == 0;
+    }
+
+    /** An operation has begun. */
+    public void began(CallKind as) {
+        kind = operations == 1 ? as : kind;
+    }
+
+    /** That of the innermost operation. One inside another counts as ordinary. */
+    public CallKind runningKind() {
+        return operations == 1 ? kind : CallKind.ORDINARY;
+    }
+
+    /** The call that a paused operation has made has not committed. */
+    public void resumeAs(CallKind own) {
+        paused--;
+        operations++;
+        kind = own;
     }
 
     public boolean isReloading() {

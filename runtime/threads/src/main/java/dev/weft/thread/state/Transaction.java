@@ -6,8 +6,11 @@ import dev.weft.thread.change.Decision;
 import dev.weft.thread.message.CallChain;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +25,7 @@ public final class Transaction {
     /** The most that the states of the objects that it changes may take together. */
     public static final long MAX_BYTES = 64 << 20;
 
-    private static final int NO_SHARD = -1;
+    public static final int NO_SHARD = -1;
 
     private static final String CUT_HOOK = "The transaction is undone, because a deadlock ended the @OnLoad hook of ";
 
@@ -34,7 +37,9 @@ public final class Transaction {
         /** It is the youngest in a cycle of waits, so it may use no more objects, and runs again. */
         RESTARTING,
         /** Its decision may have been written, so only that can say how it ends. */
-        COMMITTING
+        COMMITTING,
+        /** A decisive call has thrown. Each object is undone as the thread leaves it, so it may use no more. */
+        UNDOING
     }
 
     private static final State[] STATES = State.values();
@@ -57,7 +62,21 @@ public final class Transaction {
     private int objects;
     private long bytes;
 
-    /** Objects that have an intent. Returns take these towards the origin, which so has them all in the end. */
+    /** The origin has chosen the decision's shard, since it expects a busy object there. */
+    private boolean expectsBusyShard;
+
+    /** The shard of its latest object, once it has found that or an earlier one busy. Deciding there frees them all soonest. */
+    private int busyShard = NO_SHARD;
+
+    /** The depth of a last call that is on its way to its object, or 0. */
+    private int lastCallDepth;
+
+    private boolean isLastCallDecisive;
+
+    /** On the origin of one with an ID: gives that its intent, for a result. */
+    private @Nullable Consumer<byte[]> idRecorder;
+
+    /** Objects that have an intent. Returns and last calls take these along, so whoever can commit has them all. */
     private final List<Ref> changed = new ArrayList<>();
 
     private Transaction(long birth, long attempt, int repeats) {
@@ -100,12 +119,13 @@ public final class Transaction {
                 .varint(objects)
                 .varint(bytes)
                 .varint(segment.callChain().kept());
+        out.bool(expectsBusyShard).varint(busyShard + 1L).varint(lastCallDepth).bool(isLastCallDecisive);
         if (returning) {
             segment.callChain().write(out);
-            if (segment.lifetime == null) {
-                changed.forEach(ref -> ref.write(out));
-                changed.clear();
-            }
+        }
+        if (returning || lastCallDepth != 0) {
+            changed.forEach(ref -> ref.write(out));
+            changed.clear();
         }
         return out.toBytes();
     }
@@ -123,14 +143,22 @@ public final class Transaction {
         part.objects = in.count();
         part.bytes = in.varint();
         int kept = in.count();
+        part.expectsBusyShard = in.bool();
+        part.busyShard = in.count() - 1;
+        part.lastCallDepth = in.count();
+        part.isLastCallDecisive = in.bool();
         if (returning) {
             CallChain brought = CallChain.read(in);
             for (int i = segment.callChain().kept(); i < kept; i++) {
                 segment.callChain().push(brought.member(i), brought.monitor(i));
             }
-            while (in.remaining() > 0) {
-                part.changed.add(Ref.read(in));
+            if (part.isCommitting() || part.isUndoing()) {
+                LongSet held = new LongOpenHashSet(brought.monitors());
+                segment.callChain().dropHolds(monitor -> !held.contains(monitor));
             }
+        }
+        while (in.remaining() > 0) {
+            part.changed.add(Ref.read(in));
         }
         segment.callChain().keep(kept);
         return part;
@@ -194,11 +222,56 @@ public final class Transaction {
 
     /** The object gets its first intent. */
     public void addChanged(ResidentObject resident) {
-        decisionShard = decisionShard == NO_SHARD ? resident.shard : decisionShard;
+        preferToDecideIn(resident.shard);
         changed.add(resident.ref);
     }
 
-    /** Complete only on the origin, while no call is open. */
+    /** Intents name the decision's shard, so the first choice stands. */
+    public void preferToDecideIn(int shard) {
+        decisionShard = decisionShard == NO_SHARD ? shard : decisionShard;
+    }
+
+    /** On the origin, before the body. The shard may be {@link #NO_SHARD}. */
+    public void expectBusy(int shard) {
+        expectsBusyShard = shard != NO_SHARD;
+        preferToDecideIn(shard);
+    }
+
+    /** It is about to take the monitor. Where the decision is, even a busy object is mostly free. */
+    public void taking(ResidentObject resident) {
+        if (busyShard != NO_SHARD || resident.holder != null || (expectsBusyShard && resident.shard == decisionShard)) {
+            busyShard = resident.shard;
+        }
+    }
+
+    public void recordIdBy(Consumer<byte[]> recorder) {
+        idRecorder = recorder;
+    }
+
+    public @Nullable Consumer<byte[]> idRecorder() {
+        return idRecorder;
+    }
+
+    public int busyShard() {
+        return busyShard;
+    }
+
+    /** The method call of that depth, which is about to be made, is of this kind. */
+    public void announce(int depth, CallKind kind) {
+        lastCallDepth = kind == CallKind.ORDINARY ? 0 : depth;
+        isLastCallDecisive = kind == CallKind.DECISIVE;
+    }
+
+    /** The kind of the method call of that depth, which has come to its object. It says so once. */
+    public CallKind takeKind(int depth) {
+        if (depth != lastCallDepth) {
+            return CallKind.ORDINARY;
+        }
+        lastCallDepth = 0;
+        return isLastCallDecisive ? CallKind.DECISIVE : CallKind.LAST;
+    }
+
+    /** Complete only in the body itself or in a last call, while that has no call open. */
     public List<Ref> changed() {
         return changed;
     }
@@ -274,9 +347,18 @@ public final class Transaction {
     /** Throws if it must be undone. */
     public void requireSound() {
         refuseIfRestarting();
-        if (state == State.DOOMED) {
+        if (state == State.DOOMED || state == State.UNDOING) {
             throw new RefusedError(refusal);
         }
+    }
+
+    public void beginUndoing() {
+        state = State.UNDOING;
+        refusal = "The transaction is undone already, because its last call has thrown.";
+    }
+
+    public boolean isUndoing() {
+        return state == State.UNDOING;
     }
 
     public void beginCommit() {

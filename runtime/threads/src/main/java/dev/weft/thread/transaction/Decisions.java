@@ -116,10 +116,25 @@ public final class Decisions {
     // The primary's side
 
     public void decide(ThreadSegment segment, In request) {
-        segment.checkAlive();
         int objects = request.count();
         byte[] state = request.bytes();
-        Decision decision = Decision.read(request);
+        decide(segment, Decision.read(request), objects, state);
+    }
+
+    /** As {@link #commit}, if this node takes the decision's writes. It does not wait for the save. */
+    boolean tryToCommitHere(ThreadSegment segment, List<Ref> changed) {
+        Transaction transaction = Objects.requireNonNull(segment.transaction());
+        Decision decision = transaction.decision(segment);
+        if (!mayWrite(decision.shard())) {
+            return false;
+        }
+        transaction.beginCommit();
+        decide(segment, decision, changed.size(), TransactionKeys.decisionState(changed));
+        return true;
+    }
+
+    private void decide(ThreadSegment segment, Decision decision, int objects, byte[] state) {
+        segment.checkAlive();
         int shard = decision.shard();
         RecordSet followed = segment.deps().union(raiseFlag(shard));
         segment.wrote(shard, writer.writeNow(shard, TransactionKeys.keyOf(decision), StoredValue.of(state), followed));

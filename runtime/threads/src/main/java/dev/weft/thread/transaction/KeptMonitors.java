@@ -6,6 +6,7 @@ import dev.weft.thread.change.TransactionKeys;
 import dev.weft.thread.monitor.Monitors;
 import dev.weft.thread.resident.Loans;
 import dev.weft.thread.save.Intents;
+import dev.weft.thread.state.CallKind;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.KeptHold;
 import dev.weft.thread.state.ResidentObject;
@@ -42,9 +43,17 @@ public final class KeptMonitors {
      * unless the transaction has the object already.
      */
     public boolean enter(ThreadSegment segment, ResidentObject resident) {
+        return enter(segment, resident, CallKind.ORDINARY);
+    }
+
+    public boolean enter(ThreadSegment segment, ResidentObject resident, CallKind kind) {
         Transaction active = Transaction.activeIn(segment);
         if (active != null) {
             active.refuseIfRestarting();
+            requireUncommitted(segment, active, resident);
+            if (active.isUndoing()) {
+                active.requireSound();
+            }
         }
         if (!keeps(segment, resident)) {
             if (active == null) {
@@ -58,14 +67,26 @@ public final class KeptMonitors {
         }
         try (var _ = loop.lock()) {
             hold.countOperations(1);
+            hold.began(kind);
         }
         return true;
+    }
+
+    /** Only a call that was taken for the last by mistake can lead here. */
+    private void requireUncommitted(ThreadSegment segment, Transaction transaction, ResidentObject resident) {
+        if (transaction.isCommitting()) {
+            try (var _ = loop.lock()) {
+                segment.kill("its transaction has used " + resident.ref + " after its commit");
+            }
+            segment.checkAlive();
+        }
     }
 
     private void take(ThreadSegment segment, ResidentObject resident, Transaction transaction) {
         if (!TransactionKeys.isId(resident.ref)) {
             transaction.countObject(resident.ref);
             room.require(transaction, resident);
+            transaction.taking(resident);
         }
         while (true) {
             awaitMaker(segment, resident); // it may need the monitor
@@ -103,6 +124,7 @@ public final class KeptMonitors {
     public void leave(ThreadSegment segment, ResidentObject resident) {
         KeptHold hold = Objects.requireNonNull(resident.kept());
         Transaction transaction = Objects.requireNonNull(segment.transaction());
+        boolean isPaused = hold.operations() == 0;
         if (hold.operations() == 1) {
             locks.leave(segment, resident, hold);
         }
@@ -120,14 +142,15 @@ public final class KeptMonitors {
             }
         }
         try (var _ = loop.lock()) {
-            hold.countOperations(prepares ? 0 : -1);
+            hold.countOperations(prepares || isPaused ? 0 : -1);
+            hold.countPaused(isPaused ? -1 : 0);
             room.used(resident);
             Causality.exchangeDepsOnExit(segment, resident);
         }
         loans.awaitStamp(segment, resident);
     }
 
-    private static boolean mayHaveChanged(ThreadSegment segment, ResidentObject resident) {
+    static boolean mayHaveChanged(ThreadSegment segment, ResidentObject resident) {
         return resident.touchedBy(segment) != 0 || (!resident.hasState() && !TransactionKeys.isId(resident.ref));
     }
 }

@@ -5,6 +5,8 @@ import dev.weft.thread.change.Intent;
 import dev.weft.thread.lifecycle.Origin;
 import dev.weft.thread.message.Inbox;
 import dev.weft.thread.monitor.Monitors;
+import dev.weft.thread.records.RecordSet;
+import dev.weft.thread.records.RecordSets;
 import dev.weft.thread.resident.Loans;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.save.Intents;
@@ -14,8 +16,11 @@ import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import dev.weft.thread.state.Transaction;
+import dev.weft.thread.transaction.TransactionMessages.Decided;
 import dev.weft.thread.transaction.TransactionMessages.End;
 import dev.weft.thread.transaction.TransactionMessages.Ended;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -35,6 +40,7 @@ public final class Settlements {
     private final Loans loans;
     private final Origin origin;
     private final Decisions decisions;
+    private final RecordSets sets;
 
     public Settlements(
             LocalMember local,
@@ -45,7 +51,9 @@ public final class Settlements {
             Restorer restorer,
             Loans loans,
             Origin origin,
-            Decisions decisions) {
+            Decisions decisions,
+            RecordSets sets) {
+        this.sets = sets;
         this.local = local;
         this.segments = segments;
         this.residents = residents;
@@ -59,12 +67,114 @@ public final class Settlements {
 
     public void register(Inbox inbox) {
         inbox.on(End.TAG, (from, in) -> told(from, End.read(in)));
+        inbox.on(Decided.TAG, (_, in) -> told(Decided.read(in)));
     }
 
-    /** A segment that is dead or gone gives no answer, since its origin hears of that death. */
+    // Before the decision is saved
+
+    /**
+     * The transaction has just committed here. If others queue for any of its monitors, their members hear of that at once.
+     *
+     * @param awaitsSave whether the thread goes on only once the decision is saved. Those who queue here would then soon queue at the others
+     */
+    public void decided(ThreadSegment committer, boolean awaitsSave) {
+        boolean wasContended = committer.contended() > 0;
+        passOn(committer, committer.deps());
+        boolean isUrgent = committer.contended() > 0 || (awaitsSave && wasContended);
+        byte[] records =
+                !isUrgent || hasPrivateLock(committer) ? null : sets.encode(committer.deps(), RecordSets.LARGE_BOUND);
+        if (records != null) {
+            long attempt = Objects.requireNonNull(committer.transaction()).attempt;
+            for (long owner : committer.callChain().owners()) {
+                if (owner != local.self) {
+                    local.send(owner, new Decided(committer.id, attempt, records));
+                }
+            }
+        }
+    }
+
+    /** It may come after the thread has begun its next transaction. A head that is here passes the monitors on by itself. */
+    private void told(Decided decided) {
+        ThreadSegment segment = segments.get(decided.thread());
+        Transaction transaction = segment == null ? null : segment.transaction();
+        if (segment != null && transaction != null && transaction.attempt == decided.attempt() && !segment.hasHead()) {
+            passOn(segment, decided.records().length == 0 ? RecordSet.NONE : sets.arrive(decided.records()));
+            if (segment.death() == null
+                    && segment.heldMonitor() == null
+                    && segment.lifetime() == null
+                    && !segment.isInside()) {
+                Transaction.leave(segment);
+                segments.remove(segment);
+            }
+        }
+    }
+
+    /**
+     * Commits the objects here that the transaction has left, and frees their monitors. As after any release, no save is awaited: each object
+     * follows the decision, and so does whoever uses it next. What cannot end at once is left to the origin's word.
+     */
+    void passOn(ThreadSegment holder, RecordSet decision) {
+        if (holder.death() != null || hasPrivateLock(holder)) {
+            return;
+        }
+        RecordSet own = holder.deps();
+        LongSet freed = new LongOpenHashSet(4);
+        for (ResidentObject resident = holder.heldMonitor(), below; resident != null; resident = below) {
+            below = resident.heldBelow();
+            if (Objects.requireNonNull(resident.kept()).isLeft()) {
+                resident.dependOn(decision);
+                if (endsAtOnce(holder, resident, true)) {
+                    freed.add(holder.monitorName(resident));
+                    monitors.free(holder, resident);
+                }
+            }
+        }
+        holder.setDeps(own); // the decision has made the commit, so the thread need not await the committed states
+        holder.callChain().dropHolds(freed::contains);
+    }
+
+    /** For the thread of a transaction that is sure to be undone. Returns once the objects here that it has left are, and are free. */
+    void undoWhatIsLeft(ThreadSegment holder) {
+        int[] awaited = {0};
+        try (var _ = local.loop.lock()) {
+            if (holder.death() != null || hasPrivateLock(holder)) {
+                return;
+            }
+            LongSet freed = new LongOpenHashSet(4);
+            for (ResidentObject resident = holder.heldMonitor(), below; resident != null; resident = below) {
+                below = resident.heldBelow();
+                if (!Objects.requireNonNull(resident.kept()).isLeft()) {
+                    continue;
+                }
+                freed.add(holder.monitorName(resident));
+                if (endsAtOnce(holder, resident, false)) {
+                    monitors.free(holder, resident);
+                } else {
+                    awaited[0]++;
+                    takeOver(holder, resident, _ -> false, () -> {
+                        awaited[0]--;
+                        holder.wake();
+                    });
+                }
+            }
+            holder.callChain().dropHolds(freed::contains);
+        }
+        holder.await(() -> awaited[0] == 0); // its next call, even without the monitor, must not find its writes
+    }
+
+    /** Such a lock keeps a segment on its member, which must then hear of the transaction's end. */
+    static boolean hasPrivateLock(ThreadSegment segment) {
+        return segment.locks().held() > 0 || segment.locks().anchors().length > 0;
+    }
+
+    // At the origin's word
+
+    /** A segment that is dead gives no answer, since its origin hears of that death. One that is gone may have passed its monitors on. */
     private void told(long from, End end) {
         ThreadSegment segment = segments.get(end.thread());
-        if (segment != null && segment.death() == null) {
+        if (segment == null && end.commits()) {
+            local.send(from, new Ended(end.thread()));
+        } else if (segment != null && segment.death() == null) {
             endHolds(segment, end.commits(), () -> local.send(from, new Ended(end.thread())));
             Transaction.leave(segment);
             if (segment.thread() == null) {

@@ -29,7 +29,7 @@ public final class TransactionIds {
     /** Takes the ID's monitor. The reply is empty if it has no state, or else whether that is past its time, and the state. */
     public static final Op CLAIM = Op.onObject(31);
 
-    /** Gives the ID its intent, and goes straight on to commit, so that a client waits for one save and not two. */
+    /** Gives the ID its intent, and goes straight on to commit, so that a client waits for one save and not two. Before a last call it does only the first. */
     public static final Op RECORD = Op.onObject(32);
 
     private final LocalMember local;
@@ -73,7 +73,10 @@ public final class TransactionIds {
                 return first;
             }
         }
-        return commit(segment, id, keeper, body.run());
+        Transaction transaction = Objects.requireNonNull(segment.transaction());
+        transaction.recordIdBy(result -> send(segment, id, keeper, result, false));
+        byte[] result = body.run();
+        return transaction.isCommitting() ? result : commit(segment, id, keeper, result);
     }
 
     /** The submission's next attempt may repeat the ID long after its day. But one that still runs must not lose it. */
@@ -88,15 +91,22 @@ public final class TransactionIds {
     }
 
     private byte[] commit(ThreadSegment segment, Ref id, @Nullable IdKeeper keeper, byte[] result) {
-        Transaction transaction = Objects.requireNonNull(segment.transaction());
-        transaction.requireSound();
+        Objects.requireNonNull(segment.transaction()).requireSound();
+        send(segment, id, keeper, result, true);
+        return result;
+    }
+
+    private void send(ThreadSegment segment, Ref id, @Nullable IdKeeper keeper, byte[] result, boolean commits) {
         Out request = new Out().bool(keeper != null);
         if (keeper != null) {
             keeper.write(request);
         }
-        request.bytes(result).bytes(TransactionKeys.decisionState(transaction.changed()));
+        request.bytes(result);
+        if (commits) {
+            request.bytes(TransactionKeys.decisionState(
+                    Objects.requireNonNull(segment.transaction()).changed()));
+        }
         var _ = performer.perform(segment, RECORD, id, request.toBytes());
-        return result;
     }
 
     private boolean stillCounts(ThreadSegment segment, boolean isOld, Commit commit) {
@@ -115,8 +125,6 @@ public final class TransactionIds {
     public void record(ThreadSegment segment, ResidentObject id, In request) {
         IdKeeper keeper = request.bool() ? IdKeeper.read(request) : null;
         byte[] state = TransactionKeys.idState(nowMillis.getAsLong(), keeper, request.bytes());
-        List<Ref> changed = TransactionKeys.changedObjects(request.bytes());
-        changed.add(id.ref);
         Growth.requireRoom(local, id, state);
         try (var _ = local.loop.lock()) {
             if (local.serves(id.shard)) { // otherwise it is on loan, and its primary does this
@@ -125,6 +133,12 @@ public final class TransactionIds {
         }
         intents.write(segment, id, state);
         loans.awaitStamp(segment, id);
-        decisions.commit(segment, changed);
+        if (request.remaining() > 0) {
+            List<Ref> changed = TransactionKeys.changedObjects(request.bytes());
+            if (!changed.contains(id.ref)) {
+                changed.add(id.ref);
+            }
+            decisions.commit(segment, changed);
+        }
     }
 }

@@ -12,7 +12,7 @@ import java.util.List;
 public final class TransactionMessages {
     private TransactionMessages() {}
 
-    /** From the origin, to each member on which the transaction keeps a monitor. A commit's decision is saved by now. */
+    /** From the origin, to each member on which the transaction may still keep a monitor. A commit's decision is saved by now. */
     public record End(ThreadId thread, boolean commits) implements Message {
         public static final int TAG = 90;
 
@@ -38,6 +38,22 @@ public final class TransactionMessages {
         @Override
         public void write(Out out) {
             thread.write(out.u8(TAG));
+        }
+    }
+
+    /** From the member that has just committed, to those on which a busy monitor may be kept. The records include the decision. */
+    @SuppressWarnings("ArrayRecordComponent") // never compared
+    public record Decided(ThreadId thread, long attempt, byte[] records) implements Message {
+        public static final int TAG = 93;
+
+        public static Decided read(In in) {
+            return new Decided(ThreadId.read(in), in.varint(), in.bytes());
+        }
+
+        @Override
+        public void write(Out out) {
+            thread.write(out.u8(TAG));
+            out.varint(attempt).bytes(records);
         }
     }
 

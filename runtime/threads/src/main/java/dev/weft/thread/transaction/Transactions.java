@@ -4,6 +4,7 @@ import dev.weft.Action;
 import dev.weft.RefusedError;
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
+import dev.weft.thread.api.Sited;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.change.IdKeeper;
@@ -22,6 +23,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,8 @@ public final class Transactions {
 
     /** For each transaction that is ending, the members that have yet to say so. */
     private final Map<ThreadId, Ending> endings = new HashMap<>();
+
+    private final Map<Object, BusyShard> busyShards = new WeakHashMap<>();
 
     private long lastAttempt;
 
@@ -70,7 +74,8 @@ public final class Transactions {
             throw new RefusedError(
                     "A transaction inside another cannot have an ID, since it commits only with the outer one. Give the ID to that.");
         }
-        return run(segment, () -> ids.runUnlessRecorded(segment, key, keeper, body));
+        return run(
+                segment, new Sited<byte[], X>(siteOf(body), () -> ids.runUnlessRecorded(segment, key, keeper, body)));
     }
 
     public <V extends @Nullable Object, X extends Exception> V run(ThreadSegment segment, Action<V, X> body) throws X {
@@ -80,16 +85,17 @@ public final class Transactions {
             return runInside(outer, body);
         }
         requireOutside(segment);
+        BusyShard busy = busyShardOf(siteOf(body));
         Transaction attempt = null;
         while (true) {
-            attempt = begin(segment, attempt);
+            attempt = begin(segment, attempt, busy);
             V result;
             try (AttemptSignals signals = new AttemptSignals(segment)) {
                 try {
                     result = body.run();
                     commit(segment, attempt);
                 } catch (Throwable thrown) {
-                    end(segment, attempt, false);
+                    end(segment, attempt, false, busy);
                     if (!attempt.isRestarting()) {
                         throw thrown;
                     }
@@ -98,8 +104,18 @@ public final class Transactions {
                     continue;
                 }
             }
-            end(segment, attempt, true);
+            end(segment, attempt, true, busy);
             return result;
+        }
+    }
+
+    private static Object siteOf(Action<?, ?> body) {
+        return body instanceof Sited<?, ?> sited ? sited.site() : body.getClass();
+    }
+
+    private BusyShard busyShardOf(Object site) {
+        try (var _ = local.loop.lock()) {
+            return busyShards.computeIfAbsent(site, _ -> new BusyShard());
         }
     }
 
@@ -126,11 +142,13 @@ public final class Transactions {
         }
     }
 
-    private Transaction begin(ThreadSegment segment, @Nullable Transaction last) {
+    private Transaction begin(ThreadSegment segment, @Nullable Transaction last, BusyShard busy) {
         try (var _ = local.loop.lock()) {
             segment.checkAlive();
             lastAttempt = Math.max(lastAttempt + 1, nowMillis.getAsLong() * ATTEMPTS_PER_MILLI);
-            return Transaction.begin(segment, lastAttempt, last);
+            Transaction attempt = Transaction.begin(segment, lastAttempt, last);
+            attempt.expectBusy(busy.guess());
+            return attempt;
         }
     }
 
@@ -142,7 +160,7 @@ public final class Transactions {
     }
 
     /** Returns once every monitor has passed on. If the thread is dead, it throws, and its fence ends the holds instead. */
-    private void end(ThreadSegment segment, Transaction attempt, boolean commits) {
+    private void end(ThreadSegment segment, Transaction attempt, boolean commits, BusyShard busy) {
         Ending ending = new Ending(segment, new LongArrayList());
         try {
             segment.await(() -> {
@@ -151,6 +169,9 @@ public final class Transactions {
                     segment.checkAlive();
                 }
                 tellOwners(ending, commits);
+                if (commits && !attempt.changed().isEmpty()) {
+                    busy.committed(attempt.busyShard());
+                }
                 meters.transactionEnded(commits, attempt.isRestarting());
                 return true;
             });
@@ -170,7 +191,8 @@ public final class Transactions {
         endings.put(segment.id, ending);
         ending.members.add(local.self);
         for (int i = 0; i < chain.size(); i++) {
-            if (!ending.members.contains(chain.member(i))) {
+            if ((chain.monitor(i) != 0 || Settlements.hasPrivateLock(segment))
+                    && !ending.members.contains(chain.member(i))) {
                 ending.members.add(chain.member(i));
                 local.send(chain.member(i), new End(segment.id, commits));
             }

@@ -1,4 +1,4 @@
-# Three holes in the patches of large states (fixed), and what is still suspected
+# Holes in the patches of large states (fixed)
 
 They were found by reading [the design](../../docs/internals/patches.md), and by 52 ordinary changes on a cluster. Each of those ran as a plain call, as an `@Atomic` method,
 twice in a transaction, and in a transaction that was undone. The live body was held against a scan. `LargeObjectsTest` has a test of each hole.
@@ -12,14 +12,14 @@ twice in a transaction, and in a transaction that was undone. The live body was 
 **What failed.** The first cure of the second hole looked each key up after the short undoing, and fell back on the general one. That changed nothing, since the body already equalled its stored state.
 So the short undoing must never make a difference invisible: it has to give up before it begins.
 
-## Suspected, from the code alone
+## Four more were suspected from the code alone
 
-| trigger | where | cure |
+| trigger | verdict | cure |
 | --- | --- | --- |
-| A hold changes a list inside a hash key while the key stays in its table, changes the table elsewhere, and is undone. If the table is then filled anew before the list is put back, the key has the wrong hash | `TakingBack.collection`, at `refillInPlace`; only the keys of touched chunks are asked beforehand | Put lists back before hash tables |
-| A transaction takes a key out and is undone. The key no longer counts as one, so a later hold that makes it equal to another is not refused | `MovingKeys.removed` runs when a patch is prepared, not when it is adopted | Clear `isKey` at the adoption |
-| A reader without the monitor fills a `hash` field that is not known as its class's hash cache. The audit then reports a missed change, and the class is saved whole | `PatchReports.caching` | Lose the shadows there |
-| A comparator never answers 0, and `replaceAll` is called on a range of its `TreeMap`. The keys' nodes are not found, and the size does not change | `Keys.all`, for `UNKNOWN` on a range | Mark a range by its nodes |
+| A comparator never answers 0, and `replaceAll` is called on a range of its `TreeMap` | **A lost write:** 31 of 500 changes were stored | A range is marked by its nodes |
+| A transaction takes a key out and is undone. A later hold makes that key equal to another | Proved: the hold was not refused | A key stops counting as one only when its patch is adopted |
+| A hold changes a list inside a hash key, changes the table elsewhere, and is undone. The table is filled anew before the list is put back | Two tries with a `LinkedHashMap` did not show it, and why not is unknown. So its test passes without the cure too | `TakingBack` gives up rather than hash such a key |
+| A reader without the monitor fills a `hash` field that is not known as its class's cache | Dismissed: the proof refuses that store, so the class has no patches | |
 
 ## Tried without a find
 

@@ -30,7 +30,7 @@ final class PlannedFailures {
     }
 
     /** The methods of {@link Threads} by which a thread comes into an object. */
-    private static final Set<String> ENTRIES = Set.of("call", "enter", "delete");
+    private static final Set<String> ENTRIES = Set.of("call", "callLast", "enter", "delete");
 
     /** One run of {@link Threads#atomically}. */
     private static final class Atomically {
@@ -76,7 +76,7 @@ final class PlannedFailures {
                         return atomically(runtime, method, arguments);
                     }
                     Failure failure =
-                            method.getName().equals("call") ? take((Ref) arguments[0], (byte[]) arguments[1]) : null;
+                            method.getName().equals("call") || method.getName().equals("callLast") ? take((Ref) arguments[0], (byte[]) arguments[1]) : null;
                     if (failure == null) {
                         return forward(runtime, method, arguments);
                     }
@@ -88,7 +88,8 @@ final class PlannedFailures {
                             INNERMOST.get().failure = failure;
                             return forward(runtime, method, arguments);
                         }
-                        forward(runtime, method, arguments);
+                        // Never as a last call, which would commit the larger transaction.
+                        var _ = runtime.call((Ref) arguments[0], (byte[]) arguments[1]);
                     }
                     throw fail(runtime, failure);
                 });

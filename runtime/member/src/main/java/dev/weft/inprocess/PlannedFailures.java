@@ -76,7 +76,9 @@ final class PlannedFailures {
                         return atomically(runtime, method, arguments);
                     }
                     Failure failure =
-                            method.getName().equals("call") || method.getName().equals("callLast") ? take((Ref) arguments[0], (byte[]) arguments[1]) : null;
+                            method.getName().equals("call") || method.getName().equals("callLast")
+                                    ? take((Ref) arguments[0], (byte[]) arguments[1])
+                                    : null;
                     if (failure == null) {
                         return forward(runtime, method, arguments);
                     }

@@ -255,13 +255,14 @@ class LastCallsTest {
 
         long charged = hub.charged();
         assertThat(Weft.atomically(() -> {
-            try {
-                account.pay(hub, -1);
-                return "paid";
-            } catch (IllegalArgumentException e) {
-                return e.getMessage();
-            }
-        })).isEqualTo("declined");
+                    try {
+                        account.pay(hub, -1);
+                        return "paid";
+                    } catch (IllegalArgumentException e) {
+                        return e.getMessage();
+                    }
+                }))
+                .isEqualTo("declined");
         assertThat(hub.charged()).as("what the body has let stand").isEqualTo(charged - 1);
     }
 

@@ -30,8 +30,9 @@ final class Cliffs {
     static void hotKey(LocalCluster cluster) throws IOException {
         try (Client client = new Client(cluster)) {
             client.ask("hot-key 9 PLAIN");
+            client.ask("hot-key 9 ATOMIC");
             for (HotKey.Way way : HotKey.Way.values()) {
-                Lab.print("hot key, " + nameOf(way), client.ask("hot-key 9 " + way));
+                Lab.print("hot key, " + nameOf(way), client.ask("hot-key 5 " + way));
             }
         }
     }

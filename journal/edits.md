@@ -63,5 +63,5 @@ At 4,000 nodes a drain costs each receiver one look at its few kinds of loan for
 - A waiter inside a block that runs elsewhere does not move. If it died on its way, its handlers could not get the monitor back.
 - `weft stack` does not show the stubs that a keeper has.
 - The simulation catches six mutants of these rules. It missed eight more, in 60 to 250 seeds each. A lap takes a millisecond, so `deaths_meet_edits` holds its messages up, and keeps the head running and deaf.
-  That catches the loss of fencing among all editors, in 6 seeds of 30. Five others passed 24 to 54 seeds of it, and two were not tried. So these rules still rest on argument: a dead editor's ending the lap,
+  That catches the loss of fencing among all editors, in 6 seeds of 30. Six others passed 24 to 45 seeds of it, and the wait for co-waiters was not tried. So these rules still rest on argument: a dead editor's ending the lap,
   opening the edit with an adoption, waiting for the verdict before a fence, discarding after a lost primary, the head's wait for the close, the wait for co-waiters, and the report to the origin.

@@ -13,9 +13,24 @@
 | whose deletions | Only those of a class that a feed has read in the last 7 days, since no other has a cursor. An application with no feed pays nothing, nor do claims and decisions | All. That was written first, and dropped for its cost to applications that make and delete many objects |
 | a deletion's version | The log's newest stamp when it is read | The deletion's own. A key that is made and deleted again between two pages would go back |
 | an intent | It shows the state before it. Its replacement is the next change | Asking for the decision, as a scan does. Another node's fault would fail the page, and the two outcomes of one intent would need two versions |
-| waiting for changes | The reader asks every 20 or 50 ms | Requests that wait on the nodes. Each write would have to look for them, and a reader would have 4,000 open at once, each of which can bring a page |
+| waiting for changes | The reader asks every 20 or 50 ms | Requests that wait on the nodes. Each write would have to wake them, and a reader would have 4,000 open at once, each of which can bring a page |
 | whom a page is asked of | A node | A shard: eight times the calls. Or a node by way of one of its shards: that one's failover would hold up the others |
 | the cursor | A stamp for each shard | One time for the cluster. Each shard would have to store which stamp each time had, and a reader that makes a feed for each poll, as over HTTP, would get the last moments again and again |
+
+## What was measured
+
+[The manual](../docs/feeds.md#what-it-costs) has the figures. The load was a quarter of `peak`'s rate on 60,000 objects, since all processes had 3 cores.
+
+**The guess was that views would be the cost. It was finding the changes.** With the table's groups alone, the feed took 4.7% of a node's samples, and 60% of that was `Table.changed`.
+A group does not know its entries' classes, so the reader of shipments paid about four cache misses for each write to a facility, and a plan has five of those. That cost grows with the rate, while the node's other costs shrink with larger batches.
+`RecentKeys` lists a watched class's last keys on the primary, and took the share to 2.3%. The table still serves a reader that is behind, and the first page after a failover. Groups for each class were not built: they would multiply the buckets' memory.
+
+The reader's process took 0.10 cores of 1.9. In its profile a third was the JIT, and about a fifth the 100 probes a second. By the processes' own times, three windows with a reader took 1.99, 2.02 and 2.07 cores,
+and the three after it 1.96, 1.81 and 1.72. **So the goal of 10% is met by the profile, and not shown by those times.** Nothing was run at the full rate.
+
+The catch-up times are from before `RecentKeys`, and so are the table's. It still looks at one number for each bucket, so a part of its cost follows the objects: one look for about 270.
+
+At 700 plans a second, a reader agreed with a scan at the end after a roll of every process, and in another run after a node's kill and restart. Its p99 was 1.3 to 3.2 s during the roll, as was that of the plans, since a probe's lag includes its write.
 
 ## At 4,000 nodes
 
@@ -39,6 +54,7 @@ A cell says why the rule holds, and names its test. A dash means that the event 
 | a large state, saved by patches | A patch gives a version, and the table has the whole: `FeedTest`, `TableTest` | the same | Also under an intent: `FeedTest` | A page ends after it: `FeedTest`, with large results | – |
 | a deletion, and a key that comes back | `FeedTest`, `DeletionLogTest`, `check` | `FeedTest` | A missing key also waits for its save | Notes expire, and the cursor is refused: `DeletionLogTest`, `InProcessFeedTest` | – |
 | an edit of the class, `@RenamedFrom` | The view sees the new class: `FeedToolsTest` | – | – | It names the stored name: `FeedToolsTest` | What a load throws is thrown, or is an `"error"` |
+| a state on disk | Its key and version stay in memory, and a page fetches it: `ColdStatesTest` | – | – | – | A page ends where the disk is slow or damaged. That has no test |
 | a restart | `FeedToolsTest` | – | – | `FeedToolsTest` | – |
 | a restore | A backup has no notes, and notes do not make a cluster count as used: `FeedToolsTest` | – | Nothing is read while it is under way | Refused: `FeedToolsTest` | – |
 | a loss of data | – | – | – | Refused: `FeedToolsTest` | – |

@@ -17,7 +17,7 @@ public interface Feed<R extends @Nullable Object> extends AutoCloseable {
     /** The place just after all that {@link #poll} has returned, as text that any process can go on from. Empty polls keep it fresh. */
     String cursor();
 
-    /** Drops what was fetched ahead, and ends a poll that is waiting. The nodes keep nothing for a feed. */
+    /** Drops what was fetched ahead, and ends a poll that is waiting. A feed that is only dropped does no harm. */
     @Override
     void close();
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.Change;
 import dev.weft.LogicalThread;
+import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Faults;
@@ -117,10 +118,18 @@ class FeedFaultsTest {
                     return first.add(1);
                 });
             case 3 -> Weft.get(Busy.class, "brief " + random.nextInt(50)).add(2);
-            default -> Weft.delete(Busy.class, "brief " + random.nextInt(50));
+            default -> deleteUnlessInUse("brief " + random.nextInt(50));
         }
         Thread.sleep(5);
         return kind;
+    }
+
+    private static void deleteUnlessInUse(String key) {
+        try {
+            Weft.delete(Busy.class, key);
+        } catch (RefusedError inUse) {
+            assertThat(inUse).hasMessageContaining("cannot be deleted while");
+        }
     }
 
     private static void assertNothingWasTakenBack(List<Change<Integer>> history) {

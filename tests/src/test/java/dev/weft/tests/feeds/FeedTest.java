@@ -118,10 +118,15 @@ class FeedTest {
             Weft.get(Crate.class, "c5").add(1);
             List<Change<String>> onANode = Box.fresh().call(() -> {
                 try (Feed<String> other = Weft.changes(Crate.class, crate -> "has " + crate.count, cursor)) {
-                    return other.poll(EVENTUALLY);
+                    List<Change<String>> changes = new ArrayList<>();
+                    while (changes.stream().noneMatch(change -> change.key().equals("c5"))) {
+                        changes.addAll(other.poll(EVENTUALLY));
+                    }
+                    return changes;
                 }
             });
-            assertThat(onANode).extracting(Change::value).containsExactly("has 2");
+            // A key that was written in the middle of a pass can come again.
+            assertThat(onANode).extracting(Change::value).contains("has 2").isSubsetOf("has 2", "has 7", "has 9");
         }
     }
 
@@ -260,7 +265,12 @@ class FeedTest {
         assertThatThrownBy(() -> Weft.within(Duration.ofMillis(200), () -> feed.poll(forever)))
                 .isInstanceOf(TimeoutException.class);
         for (boolean cancels : new boolean[] {false, true}) {
-            LogicalThread<?> reader = Weft.start(() -> feed.poll(forever));
+            CountDownLatch begun = new CountDownLatch(1);
+            LogicalThread<?> reader = Weft.start(() -> {
+                begun.countDown();
+                return feed.poll(forever);
+            });
+            begun.await();
             Thread.sleep(200);
             if (cancels) {
                 reader.cancel();

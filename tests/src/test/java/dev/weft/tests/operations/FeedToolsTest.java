@@ -7,6 +7,7 @@ import dev.weft.local.ClusterSpec;
 import dev.weft.local.os.Folders;
 import dev.weft.tests.harness.Command;
 import dev.weft.tests.harness.Programs;
+import dev.weft.tests.harness.Promises;
 import dev.weft.tests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -128,12 +129,15 @@ class FeedToolsTest {
             cluster.restart(
                     compile("Load", "@RenamedFrom(\"App$Order\")", "int pallets; int note = 1; int added = 7;"));
             change("a");
+            weft("backup", folder.resolve("backup")).awaitSuccess();
+            assertThat(weft("restore", folder.resolve("backup")).awaitExit())
+                    .as("a restore over objects")
+                    .isOne();
             try (Command follower = follow("Load")) {
                 assertThat(follower.awaitLine("\"key\":\"a\"")).contains("App$Load", "\"pallets\":2", "\"added\":7");
                 assertThat(follower.awaitLine("\"key\":\"c\"")).contains("\"deleted\":true");
             }
 
-            weft("backup", folder.resolve("backup")).awaitSuccess();
             change("-a");
             weft("restore", folder.resolve("backup")).awaitSuccess();
             assertRefused(web, "Load", "a restore");
@@ -161,12 +165,14 @@ class FeedToolsTest {
             Folders.delete(disk);
             Folders.copy(folder.resolve("old"), disk);
             cluster.local().start("node-1");
-            Await.until(
-                    () -> {
-                        weft("accept-data-loss", "--yes").awaitExit();
-                        return cluster.local().ready();
-                    },
-                    ready -> ready);
+            // The loss can be accepted only once the node has told of it. Until then the reader waits.
+            long start = System.nanoTime();
+            try (Command waiting = follow("Order")) {
+                while (waiting.process().isAlive()) {
+                    weft("accept-data-loss", "--yes").awaitExit();
+                    assertThat(Promises.since(start)).as(waiting.output()).isLessThan(Command.PATIENCE);
+                }
+            }
             assertRefused(web, "Order", "has lost saved data");
         }
     }

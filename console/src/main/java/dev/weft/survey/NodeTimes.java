@@ -15,7 +15,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How long a call takes on each node, as its caller sees it. A call is timed from when it is read, so a node that stands still would else
+ * How long a call takes on each node, as its caller sees it. A call is timed from when it runs, so a node that stands still would else
  * look quick.
  *
  * @param nodes first those that did not answer, and then the slowest
@@ -36,18 +36,18 @@ public record NodeTimes(String by, int minutes, List<Node> nodes, Coverage cover
     /**
      * The first two are of the minutes that were asked for, and the others of the last ten seconds.
      *
-     * @param callMillis a call's mean time once it is read, without its onward calls and its time in {@code wait}
+     * @param callMillis a call's mean time once it runs, without its onward calls and its time in {@code wait}
      * @param unreadMillis its mean time before it is read
-     * @param seenMillis the sum of those two
-     * @param queuedMillis its mean wait for a turn, which the first includes
+     * @param queuedMillis its mean wait for a turn after that
+     * @param seenMillis the sum of those three
      * @param longestDelayMillis the longest wait to be read, or for a turn
      */
     public record Times(
             long calls,
             double callMillis,
             double unreadMillis,
-            double seenMillis,
             double queuedMillis,
+            double seenMillis,
             double longestDelayMillis,
             long stalledPercent) {}
 
@@ -95,12 +95,13 @@ public record NodeTimes(String by, int minutes, List<Node> nodes, Coverage cover
     private static Times times(Sum sum, Vitals vitals) {
         long callMicros = sum.nanos / Math.max(1, sum.calls) / 1_000;
         long unreadMicros = vitals.get(Metric.UNREAD);
+        long queuedMicros = vitals.get(Metric.QUEUED);
         return new Times(
                 sum.calls,
                 callMicros / 1e3,
                 unreadMicros / 1e3,
-                (callMicros + unreadMicros) / 1e3,
-                vitals.get(Metric.QUEUED) / 1e3,
+                queuedMicros / 1e3,
+                (callMicros + unreadMicros + queuedMicros) / 1e3,
                 vitals.get(Metric.LONGEST_DELAY) / 1e3,
                 vitals.get(Metric.STALLED));
     }

@@ -60,7 +60,7 @@ public final class SlowCommand extends SurveyCommand<TimeReport> {
         line("Nodes, by the mean time of a call as its caller sees it.");
         List<List<Object>> rows = new ArrayList<>();
         rows.add(List.of(
-                "NODE", "MACHINE", "SPEED", "SERVES", "CALLS", "SEEN", "UNREAD", "CALL", "QUEUED", "LONGEST",
+                "NODE", "MACHINE", "SPEED", "SERVES", "CALLS", "SEEN", "UNREAD", "QUEUED", "CALL", "LONGEST",
                 "STALLED"));
         for (NodeTimes.Node node : report.nodes()) {
             NodeTimes.Times times = node.times();
@@ -73,14 +73,14 @@ public final class SlowCommand extends SurveyCommand<TimeReport> {
                                     times.calls(),
                                     fine(times.seenMillis()),
                                     fine(times.unreadMillis()),
-                                    fine(times.callMillis()),
                                     fine(times.queuedMillis()),
+                                    fine(times.callMillis()),
                                     fine(times.longestDelayMillis()),
                                     times.stalledPercent() + "%")));
         }
         Console.printTable(rows);
         line("");
-        line("SEEN is UNREAD (until the node reads a call) and CALL (its own and lock time, which include QUEUED).");
+        line("SEEN is UNREAD (until the node reads a call), QUEUED (until it runs) and CALL (its own and lock time).");
         line("CALLS and CALL are of " + period
                 + ". The rest are of the last 10 s, with the LONGEST delay and the time STALLED.");
     }

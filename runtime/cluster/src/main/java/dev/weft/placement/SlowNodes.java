@@ -1,11 +1,14 @@
 package dev.weft.placement;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Judges each node's {@link Speed} by its {@link Symptoms}. It reads no clock, and all that it must not forget is in the map. Times are in
@@ -22,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An object may be too hot for any node. So a lag drives the shard of one away only once in {@link #LONGEST_PROBATION}.
  */
 public final class SlowNodes {
+    private static final Logger LOG = LoggerFactory.getLogger(SlowNodes.class);
+
     private static final long LAG_IF_STARVED = 3_000;
     private static final long LAG = 5_000;
     private static final double STARVED_SHARE = 0.25;
@@ -31,6 +36,7 @@ public final class SlowNodes {
     private static final long BETWEEN_VERDICTS = 3_000;
 
     private static final long PROBATION = 30_000;
+    private static final long SHORTEST_PROBATION = 10_000;
     private static final long LONGEST_PROBATION = 16 * PROBATION;
 
     /** Nodes that are well again share epochs. */
@@ -90,23 +96,20 @@ public final class SlowNodes {
         drivenAt.values().removeIf(at -> now - at >= LONGEST_PROBATION);
 
         List<Patient> patients = hear(now, layout, lags);
-        Symptoms.Typical typical = Symptoms.Typical.of(patients.stream()
-                .filter(patient -> patient.node.speed() == Speed.USUAL)
-                .map(Patient::symptoms)
-                .toList());
+        Symptoms.Typical typical = Symptoms.Typical.of(
+                patients.stream().map(Patient::symptoms).toList(),
+                patients.stream()
+                        .filter(patient -> patient.node.speed() == Speed.USUAL)
+                        .map(Patient::symptoms)
+                        .toList());
         patients.forEach(patient -> patient.symptoms.weigh(typical, now - lossAt >= SETTLING));
-        long troubled = patients.stream()
-                .filter(patient -> patient.node.speed() != Speed.USUAL || patient.symptoms.isTroubled())
-                .count();
-        boolean areFew = troubled <= Math.max(patients.size() / 4, Math.min(FEW, (patients.size() - 1) / 2));
+        long excess = excess(patients);
+        if (pardons) {
+            pardon(now, patients, excess, verdicts);
+            explain(patients, typical, excess);
+        }
         for (Patient patient : patients) {
-            if (now - patient.file.judgedAt < BETWEEN_VERDICTS) {
-                continue;
-            }
-            Verdict verdict = areFew ? maybeMark(now, patient) : null;
-            if (verdict == null && pardons) {
-                verdict = maybePardon(now, patient);
-            }
+            Verdict verdict = excess <= 0 && isDue(now, patient) ? maybeMark(now, patient) : null;
             if (verdict != null) {
                 patient.file.judgedAt = now;
                 verdicts.add(verdict);
@@ -115,7 +118,40 @@ public final class SlowNodes {
         return verdicts;
     }
 
-    private record Patient(Node node, Case file, Symptoms symptoms) {}
+    /** An operator who sees a node lag would ask why it has not been relieved. */
+    private static void explain(List<Patient> patients, Symptoms.Typical typical, long excess) {
+        List<Patient> lagging = patients.stream()
+                .filter(patient -> patient.node.speed() == Speed.USUAL && patient.symptoms.isNoticeable())
+                .sorted(Comparator.comparingDouble(patient -> -patient.symptoms.meanWait()))
+                .toList();
+        if (!lagging.isEmpty()) {
+            LOG.info(
+                    "{} nodes lag unrelieved{}. The worst is {}: {}. The typical: {}",
+                    lagging.size(),
+                    excess > 0 ? ", since too many do" : "",
+                    lagging.getFirst().node.name(),
+                    lagging.getFirst().symptoms.means(),
+                    typical);
+        }
+    }
+
+    /** By how many the nodes that are marked or troubled are too many. */
+    private static long excess(List<Patient> patients) {
+        long count = patients.stream()
+                .filter(patient -> patient.node.speed() != Speed.USUAL || patient.symptoms.isTroubled())
+                .count();
+        return count - Math.max(patients.size() / 4, Math.min(FEW, (patients.size() - 1) / 2));
+    }
+
+    private static boolean isDue(long now, Patient patient) {
+        return now - patient.file.judgedAt >= BETWEEN_VERDICTS;
+    }
+
+    private record Patient(Node node, Case file, Symptoms symptoms) {
+        long probationLeft() {
+            return file.probation - symptoms.wellFor();
+        }
+    }
 
     /** A node that is leaving is busy with that, and has nothing left to take. */
     private List<Patient> hear(long now, Layout layout, LongFunction<Lag> lags) {
@@ -176,13 +212,19 @@ public final class SlowNodes {
         return new Verdict(file.incarnation, speed, patient.symptoms.hotShard(), why);
     }
 
-    private static @Nullable Verdict maybePardon(long now, Patient patient) {
-        Case file = patient.file;
-        if (patient.node.speed() == Speed.USUAL || patient.symptoms.wellFor() < file.probation) {
-            return null;
+    /** Slowness may wander. So while too many are marked, those nearest to their pardon make room for those that are slow now. */
+    private static void pardon(long now, List<Patient> patients, long excess, List<Verdict> verdicts) {
+        List<Patient> well = patients.stream()
+                .filter(patient -> patient.node.speed() != Speed.USUAL && isDue(now, patient))
+                .filter(patient -> patient.symptoms.wellFor() >= SHORTEST_PROBATION)
+                .sorted(Comparator.comparingLong(Patient::probationLeft))
+                .toList();
+        for (int i = 0; i < well.size() && (i < excess || well.get(i).probationLeft() <= 0); i++) {
+            Case file = well.get(i).file;
+            file.judgedAt = now;
+            file.watchedUntil = now + LONGEST_PROBATION;
+            String why = "it has kept up for " + well.get(i).symptoms.wellFor() / 1_000 + " s";
+            verdicts.add(new Verdict(file.incarnation, Speed.USUAL, Lag.NO_SHARD, why));
         }
-        file.watchedUntil = now + LONGEST_PROBATION;
-        return new Verdict(
-                file.incarnation, Speed.USUAL, Lag.NO_SHARD, "it has kept up for " + file.probation / 1_000 + " s");
     }
 }

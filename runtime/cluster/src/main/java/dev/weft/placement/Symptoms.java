@@ -36,11 +36,18 @@ final class Symptoms {
 
     /** The medians of some nodes' means. */
     record Typical(double stalledShare, double meanWait, double load) {
-        static Typical of(List<Symptoms> nodes) {
+        /** A node that has been relieved has no queue and no load, but still shows how much its host withholds. */
+        static Typical of(List<Symptoms> all, List<Symptoms> unrelieved) {
             return new Typical(
-                    median(nodes, node -> node.stalledShare),
-                    median(nodes, node -> node.meanWait),
-                    median(nodes, node -> node.load));
+                    median(all, node -> node.stalledShare),
+                    median(unrelieved, node -> node.meanWait),
+                    median(unrelieved, node -> node.load));
+        }
+
+        @Override
+        public String toString() {
+            return "work waits " + Math.round(meanWait) + " ms, " + Math.round(100 * stalledShare) + "% stalled, "
+                    + Math.round(100 * load) + "% busy";
         }
 
         private static double median(List<Symptoms> nodes, ToDoubleFunction<Symptoms> measure) {
@@ -130,6 +137,15 @@ final class Symptoms {
 
     double meanWait() {
         return meanWait;
+    }
+
+    /** Whether its callers suffer, be that its fault or the cluster's. */
+    boolean isNoticeable() {
+        return isTroubled() || meanWait >= LONG_WAIT;
+    }
+
+    Typical means() {
+        return new Typical(stalledShare, meanWait, load);
     }
 
     int hotShard() {

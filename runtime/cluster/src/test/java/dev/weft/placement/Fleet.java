@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -139,6 +140,13 @@ final class Fleet {
 
     List<Host> marked() {
         return hosts.stream().filter(host -> host.speed() != Speed.USUAL).toList();
+    }
+
+    /** By shard. */
+    List<Set<Integer>> voters() {
+        return Arrays.stream(placer.layout().entries())
+                .map(entry -> Set.copyOf(entry.voters()))
+                .toList();
     }
 
     int handOvers() {

@@ -6,6 +6,8 @@ import dev.weft.placement.Fleet.Host;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -123,6 +125,42 @@ class SlowNodesTest {
         assertThat(fleet.verdicts)
                 .filteredOn(verdict -> verdict.speed() == Speed.SLOW)
                 .hasSizeBetween(9, 11);
+    }
+
+    @Test
+    void nodesThatAreWellAgainMakeRoomForThoseThatAreSlowNow() {
+        Fleet fleet = Fleet.warm(3, 3);
+        fleet.hosts.getFirst().stutter(300, 600);
+        fleet.run(6_000);
+        fleet.hosts.getFirst().stutter(0, 1);
+        fleet.hosts.getLast().stutter(300, 600);
+        fleet.run(12_000);
+        assertThat(fleet.marked()).containsExactly(fleet.hosts.getFirst());
+        fleet.run(15_000);
+        assertThat(fleet.marked()).containsExactly(fleet.hosts.getLast());
+    }
+
+    @Test
+    void slownessThatWandersLeavesThePlacementCompact() {
+        Fleet fleet = Fleet.warm(400, 100);
+        List<Set<Integer>> before = fleet.voters();
+        Random random = new Random(1);
+        for (int round = 0; round < 40; round++) {
+            List<Integer> machines = random.ints(5, 0, 100).boxed().toList();
+            fleet.onMachines(machines::contains).forEach(host -> host.stutter(300, 600));
+            fleet.run(8_000);
+            assertThat(fleet.marked().size()).isLessThanOrEqualTo(100);
+            fleet.hosts.forEach(host -> host.stutter(0, 1));
+        }
+        fleet.run(9 * MINUTE);
+        assertThat(fleet.marked()).isEmpty();
+        assertThat(fleet.placer.balanced()).isTrue();
+        List<Set<Integer>> after = fleet.voters();
+        assertThat(IntStream.range(0, after.size())
+                        .filter(shard -> !after.get(shard).equals(before.get(shard)))
+                        .count())
+                .as("of 3,200 shards, those that have other voters")
+                .isLessThan(100);
     }
 
     @Test

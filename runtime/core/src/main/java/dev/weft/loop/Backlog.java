@@ -30,7 +30,9 @@ final class Backlog {
     /** Until then it counts that a job had waited long before it came to the queues. */
     private long heldBackUntil = coarseNanos;
 
-    private long longestHeldBack;
+    // The jobs that were held back since the last takeQueuedNanos.
+    private long heldBackNanos;
+    private long heldBackJobs;
 
     Backlog(Queue<Ready> ready, Queue<Task> urgent, InterruptedQueue interrupted) {
         this.urgent = urgent;
@@ -45,16 +47,17 @@ final class Backlog {
     void heldBack(long nanos) {
         if (nanos >= LAG_NANOS) {
             heldBackUntil = coarseNanos + LAG_NANOS;
-            longestHeldBack = Math.max(longestHeldBack, nanos);
         }
+        heldBackNanos += nanos;
+        heldBackJobs++;
     }
 
     /** See {@link Loop#takeQueuedNanos}. */
     long takeQueuedNanos() {
-        long longest = Math.max(drained ? 0 : age(ready.peek()), drainedAhead ? 0 : age(urgent.peek()));
-        longest = Math.max(longest, longestHeldBack);
-        longestHeldBack = 0;
-        return longest;
+        long before = heldBackNanos / Math.max(1, heldBackJobs);
+        heldBackNanos = 0;
+        heldBackJobs = 0;
+        return before + Math.max(drained ? 0 : age(ready.peek()), drainedAhead ? 0 : age(urgent.peek()));
     }
 
     private long age(@Nullable Ready first) {

@@ -108,7 +108,7 @@ public interface Loop {
     /** A job has waited that long before it was submitted. It counts towards {@link #isOverloaded}. The caller holds the lock. */
     default void heldBack(long nanos) {}
 
-    /** How long the oldest ready thread has waited, or any job that was {@link #heldBack} since the last call. For a timer's task. */
+    /** How long the oldest ready thread has waited, and on average the jobs that were {@link #heldBack} since the last call. For a timer's task. */
     default long takeQueuedNanos() {
         return 0;
     }

@@ -34,7 +34,7 @@ final class LagGauge {
 
     private static final long WINDOW = 10_000 * Timing.MILLI;
 
-    /** A stall of 200 ms makes a tick at least this late. Those are logged, since they explain late interrupts. */
+    /** A stall of 200 ms makes a tick at least this late. Those are logged, as START+LENGTH in milliseconds, for bench/late-interrupts. */
     private static final long LEAST_LOGGED = 150 * Timing.MILLI;
 
     /** The time between two renewals. The areas are in square milliseconds. */
@@ -47,6 +47,7 @@ final class LagGauge {
     }
 
     private final Loop loop;
+    private final String title;
     private final LongSupplier timeOfDayMillis;
     private final Runnable tick = this::tick;
     private final ArrayDeque<Sample> recent = new ArrayDeque<>();
@@ -70,7 +71,9 @@ final class LagGauge {
     private long ran;
     private long wanted;
 
-    LagGauge(Loop loop, LongSupplier timeOfDayMillis) {
+    /** @param title names the member and its machine in the log */
+    LagGauge(Loop loop, String title, LongSupplier timeOfDayMillis) {
+        this.title = title;
         this.loop = loop;
         this.timeOfDayMillis = timeOfDayMillis;
         lookedAt = loop.nanoTime();
@@ -203,7 +206,7 @@ final class LagGauge {
 
     private void logStalls(long now) {
         if (!unlogged.isEmpty() && now - loggedAt >= WINDOW / 2) {
-            LOG.info("Stood still, from ms since 1970 + for ms: {}", String.join(" ", unlogged));
+            LOG.info("{} stood still at {}", title, String.join(" ", unlogged));
             unlogged.clear();
             loggedAt = now;
         }

@@ -132,7 +132,7 @@ public final class MembershipClient implements Membership {
         origin = loop.nanoTime();
         accusers = new Accusers(network);
         wallClocks = new WallClocks(addresses.size());
-        gauge = new LagGauge(loop, () -> agreedMillis(0));
+        gauge = new LagGauge(loop, profile.name() + " on " + profile.machine(), () -> agreedMillis(0));
         ticket = new Ticket(random.nextLong(), 0);
         ticks = random.nextInt(addresses.size());
         ControllerConnection.Owner owner = new Dispatch();

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class LagGaugeTest {
     private final FakeLoop process = new FakeLoop();
-    private final LagGauge gauge = new LagGauge(process, () -> 0);
+    private final LagGauge gauge = new LagGauge(process, "n on m", () -> 0);
     private Lag lag = Lag.NONE;
 
     LagGaugeTest() {

@@ -92,6 +92,7 @@ final class InterruptSender {
     private final Loop loop;
     private final Messenger messenger;
     private final Trackers trackers;
+    private final LateInterrupts late;
     private final SearchPolicy policy;
     private final Map<Long, Sent> unacknowledged = new LinkedHashMap<>();
 
@@ -112,7 +113,8 @@ final class InterruptSender {
 
     private long fenceEpoch;
 
-    InterruptSender(Loop loop, Messenger messenger, Trackers trackers) {
+    InterruptSender(Loop loop, Messenger messenger, Trackers trackers, LateInterrupts late) {
+        this.late = late;
         this.loop = loop;
         this.messenger = messenger;
         this.trackers = trackers;
@@ -276,6 +278,15 @@ final class InterruptSender {
             messenger.send(thread.origin(), Lane.THREADS, cancel.on(Leg.TO_CHAIN));
             var _ = askOrigin.apply(thread).thenRun(() -> orphans.remove(cancel));
         }
+    }
+
+    /** That member has raised it, or knows that its thread is over. */
+    void raised(long number, long member) {
+        Sent sent = unacknowledged.get(number);
+        if (sent != null && !sent.isCancel()) {
+            late.took(loop.nanoTime() - sent.atNanos, member);
+        }
+        acknowledged(number);
     }
 
     void acknowledged(long number) {

@@ -39,6 +39,11 @@ Ten tests pin their frames with `Staying.here()`, and have no verdict. [Eight ru
 - `HeadBytesTest`, `TableTest`, `HandOversTest`, `JdkNamesTest`, `ArchitectureTest`, `LoneNode` and `next-level.patch` only follow the code.
 - Every mutant applies. Seven were redone, and take out the same rules. Six of those were run, and each was caught within 8 seeds. The run of `no-outer-frames` was stopped twice within about a minute, before it had an answer.
 
+## Slow machines
+
+- `straggler_goes_on` required an eviction within 5 s. A node that is marked slow can now hand all its shards over first, which fails no thread, and did so in 1 seed of 30. The scenario takes either, and nothing else.
+- `WebPageAccuracyTest` has more threads, so two of its tests wait for other signs that the page has drawn them.
+
 ## Formats
 
 | format | what releases stored | the new form |

@@ -51,7 +51,8 @@ A line of under 128 calls now never goes to the backlog, so that a slow turn alo
 
 - **Holding calls at their senders.** Each call of the excess still costs its node an arrival and a report. Only holding it elsewhere would end that. Origins hold back started threads once their windows are full, but not ordinary ones.
 - **Counting a hot object's backlog as idle,** so that the origin's other threads start freely. A burst at one object would then be refused in mid-chain, where today its starter only waits.
-- **Moving shards off a machine that is merely slow.** Only one whose loop has gaps of half a second gives them up.
+
+Moving shards off a machine that is merely slow [came later](slow-machines.md).
 
 ## Slow is not frozen
 

@@ -26,6 +26,7 @@ What the model (`Fleet`) and the real runs changed:
 - **Two nodes on probation hid a third that had fallen behind,** since the three were too many. With slowness that wanders, the quarter would fill with healthy nodes. Those now make room.
 - **The age of the lobby's oldest call said 1.6 s where the mean wait was 0.3.** It is now the mean of those that are let in.
 - **With two slow nodes of five, some shards had both as voters,** so each of their saves still waited. One copy now moves. It goes home afterwards, or wandering slowness would give each node ever more partners.
+- **On full cores one node stood still for 15% of the time,** and was allowed 14. So one that is queueing for a core in a full cluster is now allowed more. A stopped process does not queue.
 - **Letting a stalling node hand over without the balancer's pace** took the place of its eviction in every seed of `straggler_goes_on`. That was taken out again, since a real hand-over needs several of its moments of running. Only a marked node skips the pace.
 
 The ring gives a machine's nodes different partners only from 64 machines on. Two machines that are lost at once then stop some shard four times as often, and a quarter as many. The gain is modelled only: with 40% more load, a p99 of 370 ms for 1,290.
@@ -43,7 +44,8 @@ All on 3 cores of a busy guest, one run each. Cold code made the calm figures wo
 | 1 of 6 shares its core with 20 spinning processes | 9 s, of which it kept up for 6 | 1,800 to 4,200 | 23 |
 | 3,000 threads call one object flat out, beside 800 plans a second | behind, after 14 s; the cold cluster was too busy at first | 133 to 341 | 79. The hot shard stayed, and seven made way |
 | `peak` on 8 nodes at more than the cores carry, cold, through a kill | never | | |
-| nine test classes, three at a time | only the node that one of them stops | | |
+| `peak` on 5 nodes that were 90% busy, each bound to a core, through a kill | never; one stalled for 15% of the time | | |
+| eleven test classes, three at a time | only the node that one of them stops | | |
 
 ## At 4,000 nodes
 
@@ -75,4 +77,4 @@ None of this has run on more than one machine. Use 400 nodes, 2,000,000 objects 
 
 **Late interrupts.** Run `bench/late-interrupts` on all those logs. For each interrupt over 200 ms it prints its time, its sender, its head's node and the evidence, and then the counts.
 Only *the head's machine stood still* is the host's fault for certain: the head's node stood still for 200 ms, and another node of its machine at the same time. *The head's process* may be a collection, and *the sender* is a client's machine.
-*A shorter stall* and *no stall* are ours. On one machine it put all 29 of a stopped node's late interrupts down to that node. Its total should be close to `bench`'s own count.
+*A shorter stall* and *no stall* are ours. On one machine it put all 29 of a stopped node's late interrupts down to that node. Its total was twice `bench`'s own count in a run with a kill, which does not time every interrupt that it sends.

@@ -13,6 +13,11 @@ final class Symptoms {
 
     private static final int TIMES_TYPICAL_SHARE = 2;
 
+    /** In a full cluster, a node that nearly always wants a core may stand still for this share instead. It is queueing with the others. */
+    private static final double CROWDED_SHARE = 0.25;
+
+    private static final double FULL_LOAD = 0.8;
+
     /** A node lags while work waits this long, and many times as long as on the typical node. */
     private static final double LONG_WAIT = 100;
 
@@ -99,7 +104,9 @@ final class Symptoms {
         if (millis == 0) {
             return;
         }
-        double allowed = (ALLOWED_SHARE + TIMES_TYPICAL_SHARE * typical.stalledShare) * millis;
+        boolean isCrowded = typical.load >= MOST_TYPICAL_LOAD && load >= FULL_LOAD;
+        double allowed =
+                ((isCrowded ? CROWDED_SHARE : ALLOWED_SHARE) + TIMES_TYPICAL_SHARE * typical.stalledShare) * millis;
         stalled = last.millis() < AGE_TO_STALL
                 ? 0
                 : Math.clamp(stalled + news.stalledMillis() - allowed, 0, MOST_STALLED);

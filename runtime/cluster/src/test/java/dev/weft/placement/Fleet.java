@@ -35,6 +35,9 @@ final class Fleet {
         int period = 1;
         boolean stopsOnlyWhileItLeads;
 
+        /** Whether it is ready to run while it stands still, and not stopped. */
+        boolean waitsForItsCore;
+
         /** The share of a core that it gets. */
         double core = 1;
 
@@ -83,7 +86,7 @@ final class Fleet {
                     lag.stalledMillis() + stopped,
                     lag.waitArea() + Math.round(wait * STEP + stopped * stop / 2.0),
                     lag.ranMillis() + Math.round(ran),
-                    lag.wantedMillis() + Math.round(ran / core),
+                    lag.wantedMillis() + Math.round(ran / core) + (waitsForItsCore ? stopped : 0),
                     hot);
         }
     }

@@ -210,6 +210,21 @@ class SlowNodesTest {
     }
 
     @Test
+    void norIfOneNodeOfAFullClusterWaitsLongerForItsCore() {
+        Fleet fleet = Fleet.warm(8, 8);
+        fleet.hosts.forEach(host -> host.core = 0.22);
+        fleet.hosts.getFirst().core = 0.21;
+        fleet.hosts.getFirst().stutter(45, 250);
+        fleet.hosts.getFirst().waitsForItsCore = true;
+        fleet.run(MINUTE);
+        assertNothingHasMoved(fleet);
+
+        fleet.hosts.getFirst().stutter(300, 600);
+        fleet.run(8_000);
+        assertThat(fleet.marked()).containsExactly(fleet.hosts.getFirst());
+    }
+
+    @Test
     void aColdNodeMayLag() {
         Fleet fleet = new Fleet(8, 8);
         fleet.hosts.getFirst().extraWait = 2_000;

@@ -4,11 +4,13 @@ import static dev.weft.tests.harness.Promises.EVENTUALLY;
 import static dev.weft.tests.harness.Promises.retrying;
 import static dev.weft.tests.harness.Promises.since;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.Change;
 import dev.weft.LogicalThread;
 import dev.weft.RefusedError;
 import dev.weft.Shared;
+import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
@@ -66,7 +68,11 @@ class FeedFaultsTest {
     static class Unsaved extends Tally {}
 
     @Shared
-    static class Apart extends Tally {}
+    static class Apart extends Tally {
+        void halt() {
+            Runtime.getRuntime().halt(1);
+        }
+    }
 
     @Test
     void twoReadersMissNothingThroughAFailoverAndTheMovesAfterIt() throws Exception {
@@ -186,6 +192,19 @@ class FeedFaultsTest {
             Faults.pause("node-3");
             mirror.await(expected);
             Faults.resume("node-3");
+        }
+    }
+
+    @Test
+    void aReaderGoesOnAfterACallOfItsOwnHasFailed() throws Exception {
+        Apart apart = on("node-1", Apart.class);
+        try (Mirror<Apart, Integer> mirror = new Mirror<>(Apart.class, Apart::count)) {
+            mirror.awaitWhatAScanGives();
+            Map<String, Integer> expected = new HashMap<>(mirror.values);
+            expected.put(Weft.keyOf(apart), apart.add(1));
+            assertThatThrownBy(apart::halt).isInstanceOf(ThreadFailedError.class);
+            mirror.resume();
+            mirror.await(expected);
         }
     }
 

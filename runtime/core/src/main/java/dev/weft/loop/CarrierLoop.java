@@ -231,6 +231,11 @@ public final class CarrierLoop implements Loop, AutoCloseable {
         return scheduler.leaderOs().id();
     }
 
+    /** Says whether the leader keeps to one core. Any thread may. */
+    public void setBound(boolean isBound) {
+        rhythm.setBound(isBound);
+    }
+
     /** Where sockets register. */
     public Poller poller() {
         return poller;

@@ -22,6 +22,10 @@ final class Pacer {
     /** The gap if the leader waits for a core as long as it has one. */
     private static final long GAP_PER_WAIT_NANOS = 3_000_000;
 
+    // A leader that keeps to one core has warmer caches, so its small batches cost less. See journal/home-cores.md.
+    private static final long LONGEST_BOUND_GAP_NANOS = 1_200_000;
+    private static final long BOUND_GAP_PER_WAIT_NANOS = 1_500_000;
+
     /** With fewer stretches in a window, there is nothing to merge. */
     private static final int BUSY_STRETCHES = 200;
 
@@ -42,6 +46,7 @@ final class Pacer {
     private int idleWindows;
     private long gapNanos;
     private double coreWait;
+    private volatile boolean isBound;
 
     /** {@code onCoreWait} hears, while the loop has work, the leader's time spent waiting for a core over its time on one. */
     Pacer(DoubleConsumer onCoreWait) {
@@ -64,7 +69,7 @@ final class Pacer {
                 waiting = sample(leader);
             }
             if (stretches >= BUSY_STRETCHES && idleWindows == 0) {
-                gapNanos += (Math.min(LONGEST_GAP_NANOS, (long) (waiting * GAP_PER_WAIT_NANOS)) - gapNanos) / 4;
+                gapNanos += (gapFor(waiting) - gapNanos) / 4;
             } else {
                 idleWindows = Math.max(0, idleWindows - 1);
                 gapNanos = 0;
@@ -74,6 +79,16 @@ final class Pacer {
             stretches = 0;
         }
         return gapNanos();
+    }
+
+    private long gapFor(double waiting) {
+        return isBound
+                ? Math.min(LONGEST_BOUND_GAP_NANOS, (long) (waiting * BOUND_GAP_PER_WAIT_NANOS))
+                : Math.min(LONGEST_GAP_NANOS, (long) (waiting * GAP_PER_WAIT_NANOS));
+    }
+
+    void setBound(boolean bound) {
+        isBound = bound;
     }
 
     long gapNanos() {

@@ -51,6 +51,10 @@ final class Rhythm {
         alertUntil = now + ALERT_NANOS;
     }
 
+    void setBound(boolean isBound) {
+        pacer.setBound(isBound);
+    }
+
     /** How far apart batches are kept, or 0. */
     long gapNanos() {
         return pacer.gapNanos();

@@ -1,7 +1,8 @@
 package dev.weft.member;
 
+import dev.weft.member.CoreTable.Claim;
 import java.util.BitSet;
-import java.util.Map;
+import java.util.List;
 
 /** Decides whether a loop's leader is bound, and to which core. It is asked several times a second. */
 final class CoreChoice {
@@ -17,9 +18,8 @@ final class CoreChoice {
     private static final double WORTH_MOVING = 0.1;
 
     /** A leader that runs or waits for this much of its time hardly sleeps. Its core is too full, perhaps of others' work. */
-    private static final double STARVED = 0.93;
+    private static final double STARVED = 0.97;
 
-    /** It is then left to the kernel for about this long. */
     static final long REST_NANOS = 1_000_000_000L;
 
     private int core = NONE;
@@ -43,11 +43,16 @@ final class CoreChoice {
             pacedNanos = now;
         }
         if (core != NONE && awake > STARVED) {
-            restsUntilNanos = now + REST_NANOS;
-        }
-        if (!wantsCore(now)) {
+            rest(now);
+        } else if (!wantsCore(now)) {
             core = NONE;
         }
+    }
+
+    /** Leaves it to the kernel for a while. */
+    void rest(long now) {
+        restsUntilNanos = now + REST_NANOS;
+        core = NONE;
     }
 
     boolean wantsCore(long now) {
@@ -63,19 +68,29 @@ final class CoreChoice {
     }
 
     /** Takes the core of which others have claimed least, unless its own is nearly as good. Ties go to the first from {@code start} on. */
-    int choose(BitSet cores, Map<Integer, Double> claims, int start) {
+    int choose(BitSet cores, List<Claim> claims, int start) {
+        double[] taken = new double[cores.length()];
+        for (Claim claim : claims) {
+            if (claim.core() >= 0 && claim.core() < taken.length) {
+                taken[claim.core()] += weigh(claim.share());
+            }
+        }
         int best = NONE;
-        for (int i = 0; i < cores.length(); i++) {
-            int next = Math.floorMod(start + i, cores.length());
-            if (cores.get(next) && (best == NONE || claims.getOrDefault(next, 0.0) < claims.getOrDefault(best, 0.0))) {
+        for (int i = 0; i < taken.length; i++) {
+            int next = Math.floorMod(start + i, taken.length);
+            if (cores.get(next) && (best == NONE || taken[next] < taken[best])) {
                 best = next;
             }
         }
-        if (core == NONE
-                || !cores.get(core)
-                || claims.getOrDefault(best, 0.0) + WORTH_MOVING < claims.getOrDefault(core, 0.0)) {
+        if (core == NONE || !cores.get(core) || taken[best] + WORTH_MOVING < taken[core]) {
             core = best;
         }
         return core;
+    }
+
+    /** A much lighter leader counts for little, since it will make way. Otherwise two of those could keep three heavy ones on one core. */
+    private double weigh(double share) {
+        double ratio = Math.min(1, share / running);
+        return share * ratio * ratio * ratio;
     }
 }

@@ -10,8 +10,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -21,10 +21,13 @@ import java.util.Set;
  * ended or is frozen soon leaves its core to others. Anything may stand in the file, since it only steers.
  */
 final class CoreTable implements AutoCloseable {
-    static final long FRESH_NANOS = 700_000_000;
+    static final long FRESH_NANOS = 1_000_000_000;
 
     private static final int ROW_BYTES = Long.BYTES + Integer.BYTES + Float.BYTES;
     private static final int ROWS = 1_024;
+
+    /** A leader uses that share of that core. */
+    record Claim(int core, double share) {}
 
     private final FileChannel channel;
     private final ByteBuffer rows = ByteBuffer.allocate(ROWS * ROW_BYTES);
@@ -34,9 +37,9 @@ final class CoreTable implements AutoCloseable {
         channel = FileChannel.open(file, Set.of(CREATE, READ, WRITE, NOFOLLOW_LINKS), PrivateFiles.FILE);
     }
 
-    /** The share of each core that other processes have claimed. Times are {@code System.nanoTime()}, which all of them share. */
-    Map<Integer, Double> claims(long now) throws IOException {
-        Map<Integer, Double> claims = new HashMap<>();
+    /** Those of the other processes. Times are {@code System.nanoTime()}, which all of them share. */
+    List<Claim> claims(long now) throws IOException {
+        List<Claim> claims = new ArrayList<>();
         channel.read(rows.clear(), 0);
         for (rows.flip(); rows.remaining() >= ROW_BYTES; ) {
             boolean isOwn = rows.position() == ownPosition;
@@ -44,7 +47,7 @@ final class CoreTable implements AutoCloseable {
             int core = rows.getInt();
             double share = rows.getFloat();
             if (!isOwn && -FRESH_NANOS < age && age < FRESH_NANOS && share > 0) {
-                claims.merge(core, share, Double::sum);
+                claims.add(new Claim(core, share));
             }
         }
         return claims;

@@ -64,9 +64,7 @@ final class HeapRoom {
             return wanted(share, sinceNanos) - grown;
         }
         // To fill touched memory again costs nothing. But a heap that is over half full makes the runtime drop objects.
-        long refill = sinceNanos < LONGEST_REST_NANOS
-                ? Math.min((long) (share * USABLE_SHARE * restBytes), limitBytes / 2 - liveBytes)
-                : 0;
+        long refill = sinceNanos < LONGEST_REST_NANOS ? Math.min(restBytes / 8 * 7, limitBytes / 2 - liveBytes) : 0;
         return Math.max(enough, Math.min(usable, Math.max(refill, wanted(share * USABLE_SHARE, sinceNanos)))) - grown;
     }
 

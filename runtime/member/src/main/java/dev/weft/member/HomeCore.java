@@ -10,8 +10,6 @@ import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -23,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * that the leader starts are freed at the next look, and nobody is bound while a process is started.
  */
 public final class HomeCore {
-    private static final long LOOK_NANOS = 150_000_000;
+    private static final long LOOK_NANOS = 200_000_000;
     private static final long IDLE_LOOK_NANOS = 1_000_000_000;
     private static final long PROCESS_START_NANOS = 5_000_000_000L;
 
@@ -57,24 +55,24 @@ public final class HomeCore {
         if (home != null) {
             Path table =
                     Path.of(System.getProperty("java.io.tmpdir"), ".weft-cores-" + System.getProperty("user.name"));
-            home.start(table, loop::leaderId, () -> loop.paceNanos() > 0);
+            home.start(table, loop);
         }
     }
 
-    /** {@code leader} gives the kernel's number of the thread to bind. */
-    private void start(Path table, IntSupplier leader, BooleanSupplier isPaced) {
+    private void start(Path table, CarrierLoop loop) {
         Thread.ofPlatform().name("weft-home-core").daemon().start(() -> {
             // Nothing is linked or opened in a process that is never busy.
-            while (!isPaced.getAsBoolean()) {
+            while (loop.paceNanos() == 0) {
                 LockSupport.parkNanos(IDLE_LOOK_NANOS);
             }
             if (countsProcessorsOnce()) {
                 try (CoreTable others = new CoreTable(table)) {
-                    steer(others, leader, isPaced);
+                    steer(others, loop);
                 } catch (IOException e) {
                     LoggerFactory.getLogger(HomeCore.class)
                             .info("cannot use {}, so this process keeps to no core: {}", table, e.toString());
                 } finally {
+                    loop.setBound(false);
                     free();
                 }
             }
@@ -87,14 +85,14 @@ public final class HomeCore {
         return Integer.parseInt(jvm.getVMOption("ActiveProcessorCount").getValue()) > 1;
     }
 
-    private void steer(CoreTable others, IntSupplier leader, BooleanSupplier isPaced) throws IOException {
+    private void steer(CoreTable others, CarrierLoop loop) throws IOException {
         CoreChoice choice = new CoreChoice(System.nanoTime());
         while (true) {
-            int thread = leader.getAsInt();
+            int thread = loop.leaderId();
             Path folder = Path.of("/proc/self/task/" + thread);
             Proc.Usage before = Proc.usage(folder);
             long start = System.nanoTime();
-            long lookNanos = isPaced.getAsBoolean() || choice.wantsCore(start) ? LOOK_NANOS : IDLE_LOOK_NANOS;
+            long lookNanos = loop.paceNanos() > 0 || choice.wantsCore(start) ? LOOK_NANOS : IDLE_LOOK_NANOS;
             // Processes that looked together would all move to the same core.
             LockSupport.parkNanos(lookNanos + ThreadLocalRandom.current().nextLong(LOOK_NANOS));
             Proc.Usage after = Proc.usage(folder);
@@ -102,16 +100,21 @@ public final class HomeCore {
             double nanos = (double) (now - start);
             choice.saw(
                     now,
-                    isPaced.getAsBoolean(),
+                    loop.paceNanos() > 0,
                     Math.max(0, after.runNanos() - before.runNanos()) / nanos,
                     Math.max(0, after.waitNanos() - before.waitNanos()) / nanos);
+            // A backlog makes batches so long that warm caches hardly matter, and needs every core that falls idle.
+            if (loop.isOverloaded()) {
+                choice.rest(now);
+            }
             BitSet cores = choice.wantsCore(now) ? cores() : new BitSet();
+            loop.setBound(!cores.isEmpty());
             if (cores.isEmpty()) {
                 free();
             } else {
                 int core = choice.choose(cores, others.claims(now), thread);
                 others.claim(System.nanoTime(), core, choice.share());
-                bind(leader.getAsInt(), core);
+                bind(loop.leaderId(), core);
             }
         }
     }

@@ -2,16 +2,20 @@ package dev.weft.member;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.member.CoreTable.Claim;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CoreChoiceTest {
     private static final long LOOK_NANOS = 200_000_000;
     private static final int LOOKS = 20;
+
+    /** Two clients and eight nodes. */
+    private static final double[] SHARES = {0.13, 0.2, 0.35, 0.35, 0.35, 0.35, 0.35, 0.35, 0.35, 0.35};
 
     private long now;
 
@@ -44,38 +48,49 @@ class CoreChoiceTest {
     @Test
     void aLeaderKeepsItsCoreUnlessAnotherHasMuchMoreRoomOrItMayNotUseIt() {
         CoreChoice choice = busy(0.4);
-        assertThat(choice.choose(cores(4, 6), Map.of(5, 0.4), 0)).isEqualTo(4);
-        assertThat(choice.choose(cores(4, 6), Map.of(4, 0.45, 5, 0.4), 0)).isEqualTo(4);
-        assertThat(choice.choose(cores(4, 6), Map.of(4, 0.6, 5, 0.4), 0)).isEqualTo(5);
-        assertThat(choice.choose(cores(2, 3), Map.of(2, 0.9), 0)).isEqualTo(2);
+        assertThat(choice.choose(cores(4, 6), List.of(new Claim(5, 0.4)), 0)).isEqualTo(4);
+        assertThat(choice.choose(cores(4, 6), List.of(new Claim(4, 0.45), new Claim(5, 0.4)), 0))
+                .isEqualTo(4);
+        assertThat(choice.choose(cores(4, 6), List.of(new Claim(4, 0.6), new Claim(5, 0.4)), 0))
+                .isEqualTo(5);
+        assertThat(choice.choose(cores(2, 3), List.of(new Claim(2, 0.9)), 0)).isEqualTo(2);
     }
 
     @Test
-    void leadersThatAllBeganOnOneCoreSpreadOutAndThenStay() {
+    void leadersThatAllBeganOnOneCoreSpreadOut() {
+        assertThat(fullestOnceSettled(5, new int[SHARES.length])).isLessThan(0.75);
+    }
+
+    @Test
+    void lightLeadersDoNotKeepThreeHeavyOnesTogether() {
+        assertThat(fullestOnceSettled(4, new int[] {0, 0, 0, 1, 1, 1, 2, 2, 3, 3}))
+                .isLessThan(0.95);
+    }
+
+    /** The most that is claimed of one core, once nobody moves. */
+    private double fullestOnceSettled(int cores, int[] homes) {
         List<CoreChoice> leaders = new ArrayList<>();
-        List<Integer> homes = new ArrayList<>();
-        for (double share : new double[] {0.15, 0.25, 0.4, 0.4, 0.4, 0.4, 0.4, 0.4, 0.4, 0.4}) {
-            leaders.add(busy(share));
-            homes.add(leaders.getLast().choose(cores(0, 1), Map.of(), 0));
+        for (int i = 0; i < SHARES.length; i++) {
+            leaders.add(busy(SHARES[i]));
+            leaders.getLast().choose(cores(homes[i], homes[i] + 1), List.of(), 0);
         }
-        List<Integer> before = List.of();
-        for (int round = 0; round < 4; round++) {
-            before = List.copyOf(homes);
-            for (int i = 0; i < leaders.size(); i++) {
-                homes.set(i, leaders.get(i).choose(cores(0, 5), claims(leaders, homes, i), i));
+        int[] before = {};
+        for (int round = 0; round < 5; round++) {
+            before = homes.clone();
+            for (int i = 0; i < SHARES.length; i++) {
+                homes[i] = leaders.get(i).choose(cores(0, cores), claimsBut(i, homes), i);
             }
         }
         assertThat(homes).isEqualTo(before);
-        assertThat(claims(leaders, homes, -1).values()).hasSize(5).allMatch(claimed -> claimed < 0.85);
+        double[] claimed = new double[cores];
+        claimsBut(-1, homes).forEach(claim -> claimed[claim.core()] += claim.share());
+        return DoubleStream.of(claimed).max().orElseThrow();
     }
 
-    private static Map<Integer, Double> claims(List<CoreChoice> leaders, List<Integer> homes, int except) {
-        Map<Integer, Double> claims = new HashMap<>();
-        for (int i = 0; i < leaders.size(); i++) {
-            if (i != except) {
-                claims.merge(homes.get(i), leaders.get(i).share(), Double::sum);
-            }
-        }
-        return claims;
+    private static List<Claim> claimsBut(int own, int[] homes) {
+        return IntStream.range(0, SHARES.length)
+                .filter(other -> other != own)
+                .mapToObj(other -> new Claim(homes[other], SHARES[other]))
+                .toList();
     }
 }

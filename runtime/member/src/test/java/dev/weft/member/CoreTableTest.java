@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -18,7 +17,7 @@ class CoreTableTest {
                 CoreTable other = new CoreTable(file)) {
             own.claim(1_000, 3, 0.5);
             assertThat(own.claims(2_000)).isEmpty();
-            assertThat(other.claims(2_000)).isEqualTo(Map.of(3, 0.5));
+            assertThat(other.claims(2_000)).containsExactly(new CoreTable.Claim(3, 0.5));
             assertThat(other.claims(1_000 + CoreTable.FRESH_NANOS)).isEmpty();
         }
     }

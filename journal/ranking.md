@@ -26,11 +26,22 @@ Each row is one run of 20 s on a busy guest. The third shared its cores with a b
 | and leaving the low carrier at the method's end, with a quicker watchdog | 30 | 176 | 377 | 0 | 36 |
 | the same again | 20 | 93 | 253 | 0 | 88 |
 
-The last two changes were not timed apart. **The goal of three times the yardstick is missed,** by 1.6 and 4.2 times.
+The last two changes were not timed apart. That missed the goal of three times the yardstick by 1.6 and 4.2 times.
 
-## What may be left
+## Beginning elsewhere
 
-Neither of these has been measured.
+Each solve still began on the leader, and held the loop until the watchdog had found it. Each tight one then took a carrier of its own. Now a method's last calls say where its next begins, and a computer is replaced only after a second.
+The two changes were not timed apart. That each pause of the JVM had waited for all those carriers is a guess.
 
-- **Each solve begins on the leader,** and holds the loop until the watchdog has seen it use a slice and 1.5 ms of CPU more. That is 22 times a second on each node. A method whose last call ended on a low carrier could begin on a helper.
-- **The kernel here shares cores by session first,** and each node has its own. So a rank counts only within a node, and a leader still competes with three other nodes' solvers. The yardstick has one such rival.
+These ran on **three** cores, so they cannot be held against the rows above, and the old build was not run there. Each row is one run.
+
+| plans' p99, ms | yardstick | loops that poll | one tight loop | tight solves a second, and the yardstick's |
+| --- | --- | --- | --- | --- |
+| the same load, for 20 s | 24 | 50 | 50 | 26, 26 |
+| 400 plans a second and 32 solvers, for 8 s on colder nodes | 34 | 62 | 49 | 29, 20 |
+| that, with `SCHED_IDLE` for the low carriers | 56 | 69 | 73 | 27, 20 |
+
+**Wrong guess:** that `SCHED_IDLE` would help across nodes, since the kernel shares cores by session first and each node has its own. It raised the median from 12 to 26 ms.
+
+**Found on the way:** `RankingTest` hung in three of six JVMs that repeated it. The watchdog opened a file in `/proc`, which takes the monitor of the JDK's cleaner. A virtual thread was next in line there, and only the watchdog could have given it a carrier.
+Another thread now reads for it, and 96 repeats had no hang.

@@ -104,8 +104,6 @@ old and empty disks and full stops, and some of its backups were restored. Nothi
 
 ## A hot key, looked at again
 
-Nothing was built or modelled. This is what the next design must start from.
-
 `bin/bench-operations hot-key` has 256 callers each charge one of 10,000 accounts, and then one hub. The goal for transactions is a quarter of the plain rate. One run, with four nodes and the client on three cores that others used too:
 
 | how the hub is used | calls a second | of the plain rate |
@@ -123,4 +121,31 @@ Nothing was built or modelled. This is what the next design must start from.
 | Decide where the body's only call ends, before its reply leaves for the origin | Keeps every rule, for `@Atomic` and for a lambda that ends with a call. The decision is in the hub's shard already, since the hub's intent is written first. It spares both waits and the origin's trips, but stays under the second row |
 | Decide on the hub's node, if the hub is reached by calls after which nothing can fail or use an object | The hub then writes one record and releases as a plain call does, so only this can reach the goal. Each caller must prepare before its last call, and its intent must name a decision whose shard is not known yet if calls nest deeper |
 
-The last needs a model of how an abandoned intent finds its decision. The weaver's test for [frames that travel](../docs/internals/travel.md) may tell which calls are last.
+## Last calls
+
+The third option was built, with the second and the early release as what is left where it does not apply. [The protocol](../docs/internals/transactions.md#last-calls) has the steps.
+No stored format changed. The model of saves already lets releases follow an unsaved decision, and has a flaw for those that do not. **Paused operations were not modelled apart;** only the simulation checks them.
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| how an earlier intent names the hub's shard | The origin guesses it from the same body's last commits | A record that forwards the decision to another shard: a new format, one more trip, and garbage after each undoing. Asking every shard does not scale |
+| how a call is known to be last | A walk of the stack, held against the class files. Plain calls pay a null test | Marks by the weaver: a client's calls are not woven at their sites, and the lambda may be called by other code |
+| two like calls in one line | The order of the places seen so far | The woven index of the call, which a later agent may shift. A wrong answer would commit half a transaction |
+| results | Only the JDK's immutable values | Any other may fail to be read after the commit, where rule 3 promises an undoing |
+| an ID | Its intent is written first, if the body returns null | The result inside the decision is a new format |
+
+With 256 callers on three cores, a payment that ends at the hub went from 424 a second, beside 11,200 plain calls, to 9,100 beside 12,200. [The other shapes](../docs/performance.md#large-objects-hot-keys-and-solvers) are in the manual. Each figure below is of one short run.
+
+| change | shape | before | after |
+| --- | --- | --- | --- |
+| passing monitors on with the unsaved decision, which goes to the busy shard | no last call | 424 | 640 to 800 |
+| undoing as a call that has thrown leaves | one in ten is undone | 2,200 | 11,600 |
+| deciding at the last object once any was busy, and telling the others if the thread then awaits a save | two hubs | 600 | 2,600 |
+
+The last two rows also differ in how warm the nodes were.
+
+- **Wrong guess: that a test's bodies were like a program's.** Once any task had run, the runtime put a frame of its own around each body, and no call was last. The test passed, and the benchmark gained nothing.
+- **What is left.** With no last call, the body may see the hub's state, so it waits for the last holder's save. Only speculation would spare that, and it breaks rule 4. A test of the result, as in `if (!hub.take()) throw …`, could still be decided by the callee.
+- **At 4,000 nodes** nothing is added for each member or shard. A commit under contention sends one more message to each of its own members. A guessed shard takes the decisions only of transactions that mostly use it anyway.
+
+The simulation catches five mutants of these rules, each at its first seeds. **It missed two more in short runs, which are not kept:** an object that is committed early without following the decision, and a thread that does not await its undoing.

@@ -2,7 +2,6 @@ package dev.weft.objects;
 
 import dev.weft.Action;
 import dev.weft.objects.FinalSites.Rest;
-import dev.weft.objects.hooks.CallHooks;
 import dev.weft.objects.shared.Identity;
 import dev.weft.objects.shared.Operation;
 import dev.weft.thread.api.Threads;
@@ -19,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * {@linkplain FinalSites final site}, down to the body itself, or to the method that a last call runs. Any other frame is a no.
  */
 final class FinalCalls {
+    /** The hooks depend on this package, so it only has their name. */
+    private static final String CALL_HOOKS = "dev.weft.objects.hooks.CallHooks";
+
     /** Hidden frames show, or the call of a method reference could be taken for a direct call in the same line. */
     private static final StackWalker WALKER =
             StackWalker.getInstance(Set.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_HIDDEN_FRAMES), 16);
@@ -84,7 +86,9 @@ final class FinalCalls {
 
     private static boolean isOnTheWayOut(Class<?> type) {
         Class<?> host = type.getNestHost();
-        return host == FinalCalls.class || host == Dispatch.class || host == CallHooks.class;
+        return host == FinalCalls.class
+                || host == Dispatch.class
+                || host.getName().equals(CALL_HOOKS);
     }
 
     private static boolean isBody(StackFrame first, Iterator<StackFrame> stack) {

@@ -2,7 +2,6 @@ package dev.weft.objects;
 
 import dev.weft.values.bytecode.ClassFiles;
 import dev.weft.values.bytecode.Listing;
-import dev.weft.weave.analysis.IdleRest;
 import java.lang.StackWalker.StackFrame;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.MethodModel;

@@ -1,4 +1,4 @@
-package dev.weft.weave.analysis;
+package dev.weft.objects;
 
 import dev.weft.values.bytecode.Listing;
 import java.lang.classfile.CodeElement;
@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Such a rest has no loop, call or store but to a local, and nothing that can throw. It may box a number, read a field of {@code this},
  * and leave a {@code synchronized} block. A thread can fail even after its commit, so each handler that an error could reach must be as idle.
  */
-public final class IdleRest {
+final class IdleRest {
     private static final Set<Opcode> MAY_THROW =
             Set.of(Opcode.IDIV, Opcode.LDIV, Opcode.IREM, Opcode.LREM, Opcode.ARRAYLENGTH);
 
@@ -63,7 +63,7 @@ public final class IdleRest {
     }
 
     /** Whether that holds after the call at this index. The loader is that of the method's class. */
-    public static boolean follows(MethodModel method, Listing listing, int call, @Nullable ClassLoader loader) {
+    static boolean follows(MethodModel method, Listing listing, int call, @Nullable ClassLoader loader) {
         IdleRest rest = new IdleRest(method, listing, loader);
         return !method.methodName().stringValue().startsWith("<")
                 && rest.areHandlersIdle(call)
@@ -71,14 +71,14 @@ public final class IdleRest {
     }
 
     /** Whether the method returns null straight after that call. */
-    public static boolean returnsNull(Listing listing, int call) {
+    static boolean returnsNull(Listing listing, int call) {
         int next = listing.next(call);
         next = listing.is(next, Opcode.POP) || listing.is(next, Opcode.POP2) ? listing.next(next) : next;
         return listing.is(next, Opcode.ACONST_NULL) && listing.is(listing.next(next), Opcode.ARETURN);
     }
 
     /** Whether whatever that call throws leaves the method at once. */
-    public static boolean isUnguarded(Listing listing, int call) {
+    static boolean isUnguarded(Listing listing, int call) {
         return listing.catches.stream().noneMatch(range -> listing.covers(range, call));
     }
 

@@ -6,9 +6,9 @@ A method that was inlined counts as its caller. The JDK's code and native code c
 import array, bisect, collections, functools, pathlib, re, statistics, sys
 
 # A piece lasts from a call of one of these methods until that returns, or its thread parks.
-PIECES = [(r'\.Visits\.run(Job)?$|PassingHeads\.run$', 'job'), (r'Arrivals\.called$', 'a call arrives'), (r'Arrivals\.returned$', 'a return arrives')]
+PIECES = [(r'\.Visits\.run(Job)?$|PassingHeads\.run$|Trials\.run$', 'job'), (r'Arrivals\.called$', 'a call arrives'), (r'Arrivals\.returned$', 'a return arrives')]
 # A job is named for the application's class that it runs first, and for each of these that it runs.
-TRAITS = [(r'PassingHeads\.run', 'brief'), (r'IncomingCalls\.receive', 'listed'), (r'Visits\.rewind', 'goes on'),
+TRAITS = [(r'PassingHeads\.run|Trials\.run', 'brief'), (r'IncomingCalls\.receive', 'listed'), (r'Visits\.rewind|Trials\.run', 'goes on'),
           (r'(BodyMaker|Bodies)\.(make|load|reload|maybeLoadAhead)', 'loads'), (r'ShardWriter|Saves\.Write', 'writes')]
 # The first that fits a method is its layer.
 LAYERS = [

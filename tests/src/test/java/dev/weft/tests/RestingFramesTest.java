@@ -1,5 +1,6 @@
 package dev.weft.tests;
 
+import java.util.ArrayList;
 import static dev.weft.tests.BriefVisitsTest.isAttempt;
 import static dev.weft.tests.BriefVisitsTest.untilAttempted;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -33,7 +34,16 @@ class RestingFramesTest {
         transient int dropped;
     }
 
-    @Shared
+    record Token(String name) {}
+
+    
+    static final class Tokens {
+        static final Token NONE = new Token("none");
+
+        private Tokens() {}
+    }
+
+@Shared
     static class Desk {
         private long total;
         private String label = "";
@@ -95,7 +105,22 @@ class RestingFramesTest {
             return tab.kept + tab.dropped;
         }
 
-        synchronized void relabel(String text) {
+        /** Gives whether it went on as an attempt. It throws if its variables have lost their identities. */
+        boolean keepIdentities(Desk other, String text) {
+            Token token = Tokens.NONE;
+            int[] numbers = {1};
+            List<Object> all = new ArrayList<>();
+            all.add(numbers);
+            all.add(text);
+            all.add(token);
+            other.add(1);
+            if (token != Tokens.NONE || all.get(0) != numbers || all.get(1) != text || all.get(2) != token) {
+                throw new IllegalStateException("a variable is no longer itself");
+            }
+            return isAttempt();
+        }
+
+synchronized void relabel(String text) {
             label = text;
         }
 
@@ -213,6 +238,13 @@ class RestingFramesTest {
     }
 
     @Test
+    void variablesKeepTheirIdentities() throws Exception {
+        Desk other = elsewhere();
+
+        untilAttempted(() -> desk().keepIdentities(other, "x".repeat(100)));
+    }
+
+@Test
     void aVariableKeepsItsTransientFields() {
         Desk other = elsewhere();
         for (int round = 0; round < ROUNDS; round++) {

@@ -1,5 +1,6 @@
 package dev.weft.objects;
 
+import dev.weft.thread.state.SavedLocals;
 import dev.weft.jdk.JdkAccess;
 import dev.weft.model.Draft;
 import dev.weft.model.Ref;
@@ -42,7 +43,7 @@ final class BriefCalls {
 
         private int wholeRuns;
 
-        /** Its frames may stay with parts in hand. */
+        /** It has no collection to leave out, or its frames may stay with parts in hand. */
         private boolean loadsWhole;
 
         Entry(BriefCalls calls, SharedType type, Operation operation, @Nullable Entry next) {
@@ -97,7 +98,7 @@ final class BriefCalls {
     private final Bodies bodies;
     private final Messages messages;
     private final Departures departures;
-    private final LocalCopies copies;
+    
 
     /** By their operations' IDs. Guarded by the loop lock. */
     private final Long2ObjectOpenHashMap<Entry> entries = new Long2ObjectOpenHashMap<>();
@@ -108,7 +109,7 @@ final class BriefCalls {
         this.bodies = bodies;
         this.messages = messages;
         this.departures = departures;
-        copies = new LocalCopies(values);
+        
         try {
             MethodHandles.lookup().ensureInitialized(Entry.class); // no class may be loaded under the loop lock
         } catch (IllegalAccessException e) {
@@ -206,7 +207,11 @@ final class BriefCalls {
         Frame frame = attempt.frame;
         Attempt.Resumed from = attempt.resumed();
         if (from != null) {
-            frame.beginAsUnwound(operation, from.path(), from.site(), copies.localsFor(frame, from));
+            SavedLocals locals = LocalCopies.maybeCopy(from.locals(), frame, from.frame());
+            if (locals == null) {
+                throw attempt.giveUp();
+            }
+            frame.beginAsUnwound(operation, from.path(), from.site(), locals);
             frame.beginRewinding();
             return Messages.NO_ARGUMENTS;
         }
@@ -221,13 +226,13 @@ final class BriefCalls {
 
     /** A frame that stays needs a whole body. If its variables may lead into the one that it has, its method gets whole ones from now on. */
     private void stay(Entry entry, Attempt attempt) {
-        byte[] copy = copies.maybeOf(attempt.frame);
-        attempt.unwound(copy);
+        boolean areApart = LocalCopies.areApart(attempt.frame);
+        attempt.unwound(areApart);
         if (attempt.partial() == null) {
             return;
         }
         byte[] released = attempt.releasedState();
-        byte[] live = copy == null ? null : attempt.liveState();
+        byte[] live = areApart ? attempt.liveState() : null;
         Object body = live == null ? null : bodies.maybeLoadAhead(attempt.ref, live, attempt.frame::bind);
         if (body == null || !Identity.require(body).isPlain()) {
 
@@ -254,7 +259,8 @@ final class BriefCalls {
         if (partial == null) {
             return values.loadIfPlain(body, attempt.state);
         }
-        attempt.setPartial(partial);
+        entry.loadsWhole |= partial.leftOut() == 0;
+ attempt.setPartial(partial);
         return true;
     }
 }

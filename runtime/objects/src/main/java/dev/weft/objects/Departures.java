@@ -28,7 +28,12 @@ final class Departures {
     static final class Exit {
         private volatile @Nullable Packed packed;
         private int stays;
+
+        /** The first frame that has left with only numbers. Those are often constants, so that all later ones have the same bytes. */
+        private @Nullable Sample sample;
     }
+
+    private record Sample(SavedLocals locals, byte[] rest) {}
 
     @SuppressWarnings("ArrayRecordComponent") // never compared
     private record Packed(byte[] start, int sites, String what) {}
@@ -100,6 +105,10 @@ final class Departures {
     private byte @Nullable [] maybeRest(Frame frame, UnwindingSites.Site site, long path) {
         Exit exit = site.exit();
         SavedLocals locals = frame.savedLocals();
+        Sample sample = exit.sample;
+        if (sample != null && locals.hasOnlyTheNumbersOf(sample.locals)) {
+            return sample.rest;
+        }
         Packed packed = exit.packed;
         if (packed == null) {
             Operation method = methodOf(frame);
@@ -111,6 +120,9 @@ final class Departures {
         if (rest == null || rest.length > MOST_BYTES) {
             exit.stays = STAYS_AFTER_A_FAILURE;
             return null;
+        }
+        if (sample == null && !locals.hasObjects()) {
+            exit.sample = new Sample(locals, rest);
         }
         return rest;
     }

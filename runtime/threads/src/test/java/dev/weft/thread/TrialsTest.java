@@ -61,7 +61,7 @@ class TrialsTest {
                 frame.beginUnwinding(List::of);
                 frame.saveLocals(0, 0, 0, null, null);
                 frame.endUnwinding();
-                attempt.unwound(Bytes.NONE);
+                attempt.unwound(true);
                 return;
             }
             hasBegun.complete(true);

@@ -88,7 +88,7 @@ final class FakeAttempts extends BriefCall {
                 attempt.left(tails.pack(top, stack.membership.self()));
             } else if (frame.isUnwinding()) {
                 frame.endUnwinding();
-                attempt.unwound(Bytes.NONE);
+                attempt.unwound(true);
             } else {
                 attempt.returned(Bytes.NONE);
                 attempt.exitMethod();

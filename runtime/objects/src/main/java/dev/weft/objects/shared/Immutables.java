@@ -112,7 +112,12 @@ public final class Immutables {
         return JdkClass.isReadOnlyCollection(type);
     }
 
-    public static boolean isAtom(Object value) {
+    /** Whether all instances of the class are {@linkplain #isAtom atoms} that are no shared objects. */
+    public static boolean isAtomType(Class<?> type) {
+        return ATOMS.get(type);
+    }
+
+public static boolean isAtom(Object value) {
         return ATOMS.get(value.getClass()) || Identity.of(value) != null;
     }
 

@@ -209,7 +209,7 @@ public final class Trials {
                         frame.path(),
                         frame.callSite(),
                         frame.savedLocals(),
-                        Objects.requireNonNull(frame.copyOfLocals()),
+                        
                         over.ref,
                         over.reply == null ? Reply.EMPTY : over.reply.payload(),
                         segment.isInterrupted()),

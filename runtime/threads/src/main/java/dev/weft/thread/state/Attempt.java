@@ -45,7 +45,6 @@ public abstract class Attempt {
     /**
      * An unwound frame whose call or wait is over, as it was when the attempt began. Its values are its own still, and must not be changed.
      *
-     * @param copy see {@link Frame#copyOfLocals}
      * @param target what it has called
      * @param reply that of the call
      * @param isInterrupted whether an interrupt has ended the wait
@@ -56,7 +55,7 @@ public abstract class Attempt {
             long path,
             FrameStack.CallSite site,
             SavedLocals locals,
-            byte[] copy,
+            
             Ref target,
             byte[] reply,
             boolean isInterrupted) {}
@@ -119,8 +118,8 @@ public abstract class Attempt {
 
     private @Nullable Ref target;
 
-    /** What is left of a frame that has left, or else {@link #copyOfLocals}. */
     private byte @Nullable [] rest;
+ private boolean isApart;
 
     private long waitNanos;
 
@@ -409,9 +408,9 @@ public abstract class Attempt {
         waitNanos = nanos;
     }
 
-    /** The frame has unwound, and is to stay. */
-    public final void unwound(byte @Nullable [] copyOfLocals) {
-        rest = copyOfLocals;
+    /** The frame has unwound, and is to stay. Says whether its variables are {@linkplain Frame#isApart apart}. */
+    public final void unwound(boolean apart) {
+        isApart = apart;
         ending = !mayStay ? Ending.NEEDS_THREAD : target == null ? Ending.WAITS : Ending.CALLS;
     }
 
@@ -446,9 +445,8 @@ public abstract class Attempt {
         return waitNanos;
     }
 
-    /** See {@link Frame#copyOfLocals}. */
-    final byte @Nullable [] copyOfLocals() {
-        return rest;
+    final boolean isApart() {
+        return isApart;
     }
 
     @SuppressWarnings("NullAway") // these four are for the endings that have them

@@ -33,6 +33,18 @@ public record SavedLocals(
                 next == null ? null : next.movedTo(to, from));
     }
 
+    /** Whether it or a later one has an object that the application can use. */
+    public boolean hasObjects() {
+        return isApplications(object0) || isApplications(object1) || (next != null && next.hasObjects());
+    }
+
+    /** Whether it has the same sites and numbers as the other, and neither has any object. */
+    public boolean hasOnlyTheNumbersOf(SavedLocals other) {
+        return site == other.site && number0 == other.number0 && number1 == other.number1
+                && object0 == null && object1 == null && other.object0 == null && other.object1 == null
+                && (next == null || other.next == null ? next == other.next : next.hasOnlyTheNumbersOf(other.next));
+    }
+
     /** Whether the value is one that the application can use. */
     public static boolean isApplications(@Nullable Object value) {
         return !(value == null || value instanceof Frame || value instanceof WeaversOwn);

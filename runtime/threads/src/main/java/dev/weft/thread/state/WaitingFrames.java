@@ -42,7 +42,7 @@ public final class WaitingFrames {
                 && frame.isUnwound()
                 && frame.isOrdinary()
                 && frame.body == body
-                && frame.copyOfLocals() != null;
+                && frame.isApart();
     }
 
     /** For an object that is idle, or whose frames {@link #areAlone}. */

@@ -1,6 +1,5 @@
 package dev.weft.tests;
 
-import java.util.ArrayList;
 import static dev.weft.tests.BriefVisitsTest.isAttempt;
 import static dev.weft.tests.BriefVisitsTest.untilAttempted;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import dev.weft.ThreadFailedError;
 import dev.weft.Weft;
 import dev.weft.tests.harness.Faults;
 import dev.weft.tests.harness.OnCluster;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -36,14 +36,13 @@ class RestingFramesTest {
 
     record Token(String name) {}
 
-    
     static final class Tokens {
         static final Token NONE = new Token("none");
 
         private Tokens() {}
     }
 
-@Shared
+    @Shared
     static class Desk {
         private long total;
         private String label = "";
@@ -120,7 +119,7 @@ class RestingFramesTest {
             return isAttempt();
         }
 
-synchronized void relabel(String text) {
+        synchronized void relabel(String text) {
             label = text;
         }
 
@@ -244,7 +243,7 @@ synchronized void relabel(String text) {
         untilAttempted(() -> desk().keepIdentities(other, "x".repeat(100)));
     }
 
-@Test
+    @Test
     void aVariableKeepsItsTransientFields() {
         Desk other = elsewhere();
         for (int round = 0; round < ROUNDS; round++) {

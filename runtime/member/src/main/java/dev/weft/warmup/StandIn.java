@@ -7,6 +7,7 @@ import dev.weft.model.Ref;
 import dev.weft.model.Replaced;
 import dev.weft.model.StateDiff;
 import dev.weft.thread.api.Application;
+import dev.weft.thread.api.BriefCall;
 import dev.weft.thread.api.Encoding;
 import dev.weft.thread.api.Invoking;
 import dev.weft.thread.api.Lifecycle;
@@ -16,6 +17,7 @@ import dev.weft.thread.api.Threads;
 import dev.weft.thread.api.Undoing;
 import dev.weft.thread.base.Retention;
 import dev.weft.thread.message.Reply;
+import dev.weft.thread.state.Attempt;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FramePath;
 import dev.weft.thread.state.ThreadSegment;
@@ -41,6 +43,7 @@ final class StandIn implements Invoking, Lifecycle, Encoding, Undoing, Tails {
 
     private final Threads threads;
     private final Runnable onWaiting;
+    private final BriefCall attempts = new Attempts();
 
     private StandIn(Threads threads, Runnable onWaiting) {
         this.threads = threads;
@@ -72,6 +75,7 @@ final class StandIn implements Invoking, Lifecycle, Encoding, Undoing, Tails {
     public byte[] invoke(Frame frame, byte[] request) {
         boolean resumes = frame.isRewinding();
         if (resumes) {
+            var _ = frame.takeLocals();
             frame.endRewinding();
         } else {
             frame.setCode(request[0]);
@@ -85,9 +89,74 @@ final class StandIn implements Invoking, Lifecycle, Encoding, Undoing, Tails {
         if (hopsLeft == 0 ? await(frame, resumes) : callOn(frame, hopsLeft - 1, resumes)) {
             return Reply.EMPTY;
         }
-        frame.beginUnwinding(List::of);
-        frame.endUnwinding();
+        unwind(frame);
         return Reply.UNWOUND.payload();
+    }
+
+    private static void unwind(Frame frame) {
+        frame.beginUnwinding(List::of);
+        frame.saveLocals(0, 0, 0, null, null);
+        frame.endUnwinding();
+    }
+
+    @Override
+    public BriefCall maybeBrief(Ref ref, byte[] request) {
+        return attempts;
+    }
+
+    @Override
+    public boolean keepsPartsToItself(Object body) {
+        return true;
+    }
+
+    /** The same steps with no thread. A real crash also meets frames that attempts have left, and a rehearsal on threads would cost far more. */
+    private final class Attempts extends BriefCall {
+        Attempts() {
+            super(METHOD);
+        }
+
+        @Override
+        public void run(Attempt attempt) {
+            Frame frame = attempt.frame;
+            if (!frame.hasBody()) {
+                frame.bind(attempt.state.clone());
+            }
+            if (attempt.resumed() != null) {
+                attempt.returned(Reply.EMPTY);
+                attempt.exitMethod();
+                attempt.finishTails();
+                return;
+            }
+            byte hopsLeft = attempt.request[0];
+            frame.setCode(hopsLeft);
+            if (isSynchronized(attempt.ref, attempt.request)) {
+                attempt.enterMethod();
+            }
+            attempt.enter();
+            count(frame, true);
+            attempt.exit();
+            if (hopsLeft == 0) {
+                frame.offerPath(FramePath.FIRST_PATH | FramePath.HAS_HANDLER, null);
+                attempt.waits(0);
+            } else {
+                frame.offerPath(FramePath.FIRST_PATH, null);
+                attempt.calls(anyObject(hopsLeft - 1), new byte[] {(byte) (hopsLeft - 1)});
+            }
+            if (hopsLeft > 0 && hopsLeft != STAYS && attempt.mayLeave()) {
+                attempt.left(attempt.request);
+            } else {
+                unwind(frame);
+                attempt.unwound(true);
+            }
+        }
+
+        @Override
+        public void kept(Attempt attempt) {
+            super.kept(attempt);
+            if (attempt.ending() == Attempt.Ending.WAITS) {
+                onWaiting.run();
+            }
+        }
     }
 
     private static boolean canLeave(Frame frame) {
@@ -107,6 +176,11 @@ final class StandIn implements Invoking, Lifecycle, Encoding, Undoing, Tails {
 
     @Override
     public Ending answer(ThreadSegment segment, byte[] reply) {
+        return new Unchanged(reply);
+    }
+
+    @Override
+    public Ending maybeAnswer(Attempt attempt, byte[] reply) {
         return new Unchanged(reply);
     }
 

@@ -1,6 +1,5 @@
 package dev.weft.objects;
 
-import dev.weft.thread.state.SavedLocals;
 import dev.weft.jdk.JdkAccess;
 import dev.weft.model.Draft;
 import dev.weft.model.Ref;
@@ -14,6 +13,7 @@ import dev.weft.thread.base.Retention;
 import dev.weft.thread.state.Attempt;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FramePath;
+import dev.weft.thread.state.SavedLocals;
 import dev.weft.values.Values;
 import dev.weft.values.direct.PartialState;
 import dev.weft.values.reflect.RawMemory;
@@ -98,7 +98,6 @@ final class BriefCalls {
     private final Bodies bodies;
     private final Messages messages;
     private final Departures departures;
-    
 
     /** By their operations' IDs. Guarded by the loop lock. */
     private final Long2ObjectOpenHashMap<Entry> entries = new Long2ObjectOpenHashMap<>();
@@ -109,7 +108,7 @@ final class BriefCalls {
         this.bodies = bodies;
         this.messages = messages;
         this.departures = departures;
-        
+
         try {
             MethodHandles.lookup().ensureInitialized(Entry.class); // no class may be loaded under the loop lock
         } catch (IllegalAccessException e) {
@@ -260,7 +259,7 @@ final class BriefCalls {
             return values.loadIfPlain(body, attempt.state);
         }
         entry.loadsWhole |= partial.leftOut() == 0;
- attempt.setPartial(partial);
+        attempt.setPartial(partial);
         return true;
     }
 }

@@ -1,27 +1,21 @@
 package dev.weft.objects;
 
-import java.lang.reflect.Array;
-import java.util.ArrayList;
+import dev.weft.objects.shared.Identity;
+import dev.weft.objects.shared.Immutables;
+import dev.weft.objects.shared.SharedObject;
+import dev.weft.thread.state.Frame;
+import dev.weft.thread.state.SavedLocals;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
-import java.util.HashSet;
-import dev.weft.objects.shared.Identity;
-import java.util.List;
-import java.lang.reflect.Modifier;
-import java.util.Objects;
 import dev.weft.values.reflect.RawMemory;
+import java.lang.reflect.Array;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
-import dev.weft.objects.shared.SharedObject;
-import dev.weft.objects.shared.Immutables;
-import dev.weft.thread.state.Attempt;
-import dev.weft.thread.state.Frame;
-import dev.weft.thread.state.SavedLocals;
-import dev.weft.values.Values;
-import dev.weft.wire.Bytes;
-import dev.weft.wire.In;
-import dev.weft.wire.Out;
-import dev.weft.wire.Scratch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +40,9 @@ final class LocalCopies {
                 return IMMUTABLE;
             }
             return isApplicationsData(type)
-                    ? new Layout(Fields.of(type).stream().map(FieldSlot::new).toArray(FieldSlot[]::new), RawMemory.mouldOf(type))
+                    ? new Layout(
+                            Fields.of(type).stream().map(FieldSlot::new).toArray(FieldSlot[]::new),
+                            RawMemory.mouldOf(type))
                     : null;
         }
     };
@@ -76,8 +72,13 @@ final class LocalCopies {
 
     private SavedLocals copyAll(SavedLocals locals, Frame to, Frame from) {
         SavedLocals next = locals.next();
-        return new SavedLocals(locals.site(), locals.number0(), locals.number1(), copyVariable(locals.object0(), to, from),
-                copyVariable(locals.object1(), to, from), next == null ? null : copyAll(next, to, from));
+        return new SavedLocals(
+                locals.site(),
+                locals.number0(),
+                locals.number1(),
+                copyVariable(locals.object0(), to, from),
+                copyVariable(locals.object1(), to, from),
+                next == null ? null : copyAll(next, to, from));
     }
 
     private @Nullable Object copyVariable(@Nullable Object value, Frame to, Frame from) {
@@ -171,17 +172,20 @@ final class LocalCopies {
     }
 
     /**
-     * It is so for each class whose constants woven code reads without exposing its frame, so no copy is made of those. The weaver's own
-     * fields do not count, and nor does one that may have a shared object, since a stale body acts as a handle.
+     * It is so for each class whose constants woven code reads without exposing its frame, so no copy is made of those. A field
+     * may have a shared object, since a stale body acts as a handle.
      */
     private static boolean isImmutable(Class<?> type, Set<Class<?>> assumed) {
-        if (type.isPrimitive() || Immutables.isAtomType(type) || SharedObject.class.isAssignableFrom(type) || !assumed.add(type)) {
+        if (type.isPrimitive()
+                || Immutables.isAtomType(type)
+                || SharedObject.class.isAssignableFrom(type)
+                || !assumed.add(type)) {
             return true;
         }
         return isApplicationsData(type)
                 && Modifier.isFinal(type.getModifiers())
                 && Fields.of(type).stream()
-                        .filter(field -> !(field.isSynthetic() && field.getType().isPrimitive()))
-                        .allMatch(field -> Modifier.isFinal(field.getModifiers()) && isImmutable(field.getType(), assumed));
+                        .allMatch(field ->
+                                Modifier.isFinal(field.getModifiers()) && isImmutable(field.getType(), assumed));
     }
 }

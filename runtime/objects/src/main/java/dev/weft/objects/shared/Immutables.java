@@ -117,7 +117,7 @@ public final class Immutables {
         return ATOMS.get(type);
     }
 
-public static boolean isAtom(Object value) {
+    public static boolean isAtom(Object value) {
         return ATOMS.get(value.getClass()) || Identity.of(value) != null;
     }
 

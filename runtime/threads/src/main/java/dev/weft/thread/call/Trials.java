@@ -114,7 +114,7 @@ public final class Trials {
     public @Nullable Trial maybeTry(ThreadSegment segment, boolean overtakes) {
         Frame frame = Objects.requireNonNull(segment.frame());
         BriefCall brief = isReady(segment, frame) ? ((Incoming) frame.operation()).brief : null;
-        if (brief == null || !brief.isWorthAnAttempt(true) || attaching.isDue()) {
+        if (brief == null || !heads.wouldLetPass(segment) || !brief.isWorthAnAttempt(true) || attaching.isDue()) {
             return null;
         }
         Job job = new Job(segment, frame);
@@ -209,7 +209,6 @@ public final class Trials {
                         frame.path(),
                         frame.callSite(),
                         frame.savedLocals(),
-                        
                         over.ref,
                         over.reply == null ? Reply.EMPTY : over.reply.payload(),
                         segment.isInterrupted()),

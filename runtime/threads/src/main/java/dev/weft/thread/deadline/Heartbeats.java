@@ -154,8 +154,14 @@ public final class Heartbeats {
 
     /** The same step for a segment whose frame is attempted. Gives false if that needs a thread. */
     public boolean letsPass(ThreadSegment segment) {
+        vouchers.expire();
+        return wouldLetPass(segment);
+    }
+
+    /** As {@link #letsPass}, but it changes nothing, and so is only a hint. */
+    public boolean wouldLetPass(ThreadSegment segment) {
         long now = local.loop.heldNanos();
-        return vouchers.letPass(segment, now) && local.membership.leasedAt(now) && !hasMetAPause(segment);
+        return Vouchers.lastsLong(segment, now) && local.membership.leasedAt(now) && !hasMetAPause(segment);
     }
 
     /** The head has tried a step, and so may have parked in the runtime or gone on. */

@@ -122,9 +122,8 @@ public final class Vouchers {
         return local.membership.nanosUntil(vouchedUntil, now) >= RENEW_AT_ONCE_BELOW_NANOS;
     }
 
-    /** The same for a segment whose frame is attempted. */
-    boolean letPass(ThreadSegment segment, long now) {
-        expire();
+    /** The same for a segment whose frame is attempted. As a step it must follow {@link #expire}. */
+    static boolean lastsLong(ThreadSegment segment, long now) {
         return !segment.hasVoucherLapsed() && segment.coveredNanosLeft(now) >= RENEW_AT_ONCE_BELOW_NANOS;
     }
 

@@ -55,7 +55,7 @@ public abstract class Attempt {
             long path,
             FrameStack.CallSite site,
             SavedLocals locals,
-            
+
             Ref target,
             byte[] reply,
             boolean isInterrupted) {}
@@ -119,7 +119,7 @@ public abstract class Attempt {
     private @Nullable Ref target;
 
     private byte @Nullable [] rest;
- private boolean isApart;
+    private boolean isApart;
 
     private long waitNanos;
 

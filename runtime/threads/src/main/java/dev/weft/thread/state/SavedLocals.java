@@ -40,8 +40,13 @@ public record SavedLocals(
 
     /** Whether it has the same sites and numbers as the other, and neither has any object. */
     public boolean hasOnlyTheNumbersOf(SavedLocals other) {
-        return site == other.site && number0 == other.number0 && number1 == other.number1
-                && object0 == null && object1 == null && other.object0 == null && other.object1 == null
+        return site == other.site
+                && number0 == other.number0
+                && number1 == other.number1
+                && object0 == null
+                && object1 == null
+                && other.object0 == null
+                && other.object1 == null
                 && (next == null || other.next == null ? next == other.next : next.hasOnlyTheNumbersOf(other.next));
     }
 

@@ -8,11 +8,10 @@ The probes are in [a patch](../attempts/brief-visit-probes.patch).
   found the auction closed. `EndedHolds` now loses such a writer. `KeptAttemptsTest` forces that order, and failed before. The auction probe did not meet it in 400 rounds on the old code.
   The cost is not measured. Neither the simulation nor the mutant `keeps-a-stale-attempt`, which has a second hunk now, was run by hand.
 - **A supplier that was given to a log builder ran as no logical thread.** `LOG.atInfo().addArgument(() -> size())` threw `RefusedError` if `size` was synchronized, with or without attempts. See `LogbackLinesTest`.
-
-## Open: a waiter's string stops being `==` to the field that it came from
-
-`String seen = value; wait(); return value != seen;` gave true in 6 of 50 rounds, though nothing assigned `value`. `WaitingFrames.isApart` lets a frame hold a string, and the attempt's body has a new copy of it.
-Code that uses `equals` is not affected. The cure is to take `String` out of `isApart`, which costs the attempts beside all waiters that hold one. A narrower cure lets the weaver say whether the class compares strings by identity.
+- **A waiter's string stopped being `==` to the field that it came from.** `String seen = value; wait(); return value != seen;` gave true in 6 of 50 rounds, though nothing assigned `value`. A frame beside an attempt
+  could hold a string, and the attempt's body has a new copy of it. Woven code now marks each use of a field that holds an immutable object, and a frame with objects in hand counts as apart only without such marks. See `RestingFramesTest`.
+- **A static initialiser in an attempt went on after a save that had failed or timed out,** and could have shown the outside that a call came whose cause was lost. It now waits until the records are saved, or its member is expelled.
+  This was found by reading, and no test forces it.
 
 ## Open: one stall after a restart, cause unknown
 
@@ -21,7 +20,3 @@ The first, on 1e874aa7 and a loaded machine, got no further in the 160 s after t
 
 The probe's wait for its callers has a limit of 40 s. So it was probably in `Faults.awaitBalance`, which would mean that the cluster did not become ready or balanced. Attempts may have no part in it.
 The patch now makes 24 restarts in a row, and has not been run in that form. If it stalls, look at `weft status` and `weft threads`.
-
-## Suspected
-
-- `BriefVisits.awaitSaves` ignores a save that fails or times out. A static initialiser in an attempt then goes on, and may show the outside that a call came whose cause is lost.

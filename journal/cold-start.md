@@ -121,3 +121,16 @@ What this gives up, at `peak` through a kill, as the cores of the nodes' optimis
 Replay also spared late interrupts (4 and 4 against 29 and 53, but those two ran on the core that took the disk's interrupts or on a busy host).
 [A quicker broadcast](interrupts.md#late-among-a-few-nodes) has since removed most of them. With it, p99 on 10 cores was 63 ms with replay and 54 to 108 without.
 Trap limits of 0 cost the carriers 5 to 8% all the time, so they were not taken.
+
+## A cold cluster at the full rate
+
+`bench peak --rate 7700 --objects 400000 --warmup 30` begins its load 15 s after the start. On 6 cores its p50 is then 0.3 to 1 s, for 20 to 40 s.
+The cores are full all that time, and the optimising compilers have 1.2 of them. Each node needs 7 to 9 s of that compiler and 3 s of the quick one. Until then its hot code counts every branch.
+
+| tried, in single runs on a busy guest | p50 above 100 ms for, s |
+| --- | --- |
+| the defaults | 35 |
+| no [rehearsal](rehearsal.md), in three runs | 20, 20, 40 |
+| a rehearsal that pauses while its node has a backlog | over 40. It hardly paused, probably since the backlog waits where threads start |
+
+So the rehearsal is not the cause, and nothing was changed. A cure needs compiled code that processes share, which JDK 25 does not have.

@@ -225,3 +225,39 @@ Wrong guesses:
   hash only if it has none yet.
 
 `invoke` hid the fault at our own calls only. It stays, since it costs nothing and a client in the user's own JVM does not get our options.
+
+## A cycle within touched memory
+
+At `peak` on 6 cores of a busy guest, cycles covered 35 to 45% of the time. Of the slowest 1% of plans, 80 to 90% had met one, and most of the others a slow sync.
+
+| a plan's way out met | share, % | p50, ms | p99 |
+| --- | --- | --- | --- |
+| no cycle | 55 | 14 | 34 |
+| a node's marking | 13 | 22 | 47 |
+| the 40 ms after it | 4 | 26 | 68 |
+| its copying and updating | 16 | 24 | 57 |
+| the driver's cycle | 9 | 23 | 45 to 67 |
+
+A cycle used to fall due when the touched memory was full. So the wait for a turn and the cycle itself ran beyond it, whenever they set a record, and each fresh large page stalled the loop.
+Now a heap that must grow takes all its room at once, and later cycles fall due at four fifths of what it has touched. `HeapRoomTest` shows that a steady load then touches nothing new. **That costs memory:** all processes took 9.7 GB for 9.3, with other changes in between.
+
+Its own gain in latency was not resolved. A node whose heap was touched in advance had 0 to 15 ms of long batches in each cycle, and the others 20 to 200. But in a later run, nodes with few page faults differed as much, probably by whether they shared a core.
+In the next full run, 30 s had some 100 batches of over 6 ms in cycles, where 33 s of the one before had 700. That one had its leaders unbound for a third of the time.
+
+What is left of a cycle, on a quiet guest:
+
+| | ms |
+| --- | --- |
+| the collector's thread, with a full load; with hardly a parked thread | 135; 74 |
+| of that, going through all compiled methods to unload classes. A cycle that is asked for always does | 34 |
+| the leader's first entry into each compiled method, twice. Each takes about 7 µs, probably for an instruction that leaves the guest | 24 |
+
+**Young generations were tried again,** on single nodes of one cluster, now that frames travel. Their leaders took 8 to 15% less for each thread. But 16 MB of a second's 53 survive.
+
+| collector | young, MB | its share of a core, % | pauses, ms |
+| --- | --- | --- | --- |
+| Shenandoah | | 2 | |
+| G1 | 16; 24; 6 | 8; 9; 11 | 15 to 50; 17 to 90; 8 to 38 |
+| serial | 10 | 9 | 22 on average |
+
+About half of each pause was the first touch of old space, so a settled heap would do better. It is worth another try once under 5 MB a second survive, since it is also the only known way to 6 GB that costs no cores.

@@ -28,22 +28,43 @@ Changes in percent, of p50 and p99. The first three columns have 5 cores, and we
 | commits closer together | +7, +21 | 0, +6 | 0, +6 | |
 | a collector that runs for a quarter of the window | +67, +100 | +22, +15 | +36, +41 | +16, +20; +35, +52 |
 
-Binding also saves 4% of all CPU. It would be 15% of the leaders' at equal gaps, but a leader that waits less shortens its gap. On 4 cores, which were full, it gained nothing. So a leader that hardly sleeps is freed.
+Binding also saves 4% of all CPU. It would be 15% of the leaders' at equal gaps, but a leader that waits less shortens its gap. A first look at 4 cores, which were full, showed no gain. So a leader that hardly sleeps is freed, and so is one with a backlog.
 
 **Wrong guess: that one session would let the low ranks work across processes.** They do, and the compilers then starve: that cluster took twice as long to warm up.
+
+## Shorter gaps
+
+With binding in the product, the gaps were drawn again. The usual gap is 3 ms for each unit of waiting, up to 2 ms. Changes in percent, of p50, p99 and CPU. On 6 cores half the windows had 7 nodes, and on fewer cores all.
+
+| setting | 6 cores, 92 windows | 5 cores, 50 | 4 cores, 35 |
+| --- | --- | --- | --- |
+| **1.5 ms for each unit, up to 1.2 ms; chosen for a bound leader** | -21, -16, +5 | -31, -23, +6 | -36, -13, -1 |
+| the same, up to 2 ms; on 4 cores 1.6 | | -13, +10, +8 | -22, +17, -1 |
+| the same, up to 0.8 ms | | | 0, +10, +6 |
+| always 1.2 ms | -5, -14, 0 | -8, -10, -1 | |
+| always 0.7 ms | -18, -2, +5 | | |
+| commits two gaps apart, not four | -6, -7, +1 | 0, -1, +2 | +6, +12, 0 |
+| the usual scheduling class | +1, -6, 0 | +1, +5, +5 | |
+| binding at all | | | -18, -33, 0 |
+| a leader is freed during its own collection | +14, +47, 0 | | |
+| before its collection it claims half a core more | +9, +8, 0 | | |
+| one core is left to the other threads | +15, +22, -3 | | |
+
+The limit matters more than the slope: in a collection the gaps widen, batches grow, and leaders wait longer still. The batch class is no clear gain once leaders are bound. It stays as the mark of what a leader has started.
 
 ## The design
 
 | question | answer | why not otherwise |
 | --- | --- | --- |
 | Who gets which core? | Each process writes its core and its load into a shared file, and takes the core with most room | Locks alone know no loads, and would put three nodes beside a core with two clients. `/proc/stat` blurs them, since free threads fill every gap |
+| Do all count alike? | A leader counts a lighter one by the cube of their ratio, and the lighter one then makes way | Three nodes on one core would never move to a core with a node and two clients |
 | How many processors does the application count? | All, by `-XX:ActiveProcessorCount` | The JVM would ask for the calling thread's |
 | What of threads that the leader starts? | They inherit its class too, by which the next look finds and frees them | `Thread` is loaded too early to be patched |
 | And processes? | `ProcessBuilder` is patched to free all first | A child may count its processors at once |
 
 To bind only during the sleep needs none of the last three. But it took 14 µs a plan, and did not shorten a batch.
 
-**Cost.** A member that is not crowded has none. A crowded one wakes once a second while it is idle. While it is busy it makes about 40 system calls five times a second, whatever the cluster's size.
+**Cost.** A member that is not crowded has none. A crowded one wakes once a second while it is idle. While it is busy it makes about 40 system calls three times a second, whatever the cluster's size.
 A crowded JVM no longer notices if its cores or its quota change while it runs.
 
 ## The compiler's options, once more

@@ -131,6 +131,6 @@ The cores are full all that time, and the optimising compilers have 1.2 of them.
 | --- | --- |
 | the defaults | 35 |
 | no [rehearsal](rehearsal.md), in three runs | 20, 20, 40 |
-| a rehearsal that pauses while its node has a backlog | over 40. It hardly paused, probably since the backlog waits where threads start |
+| a rehearsal that pauses while its node has a backlog | over 40, but other work shared the cores. It hardly paused, probably since the backlog waits where threads start |
 
-So the rehearsal is not the cause, and nothing was changed. A cure needs compiled code that processes share, which JDK 25 does not have.
+So the rehearsal is at most a part of it, and nothing was changed. A cure needs compiled code that processes share, which JDK 25 does not have.

@@ -84,3 +84,19 @@ Each node of one cluster had its own, on 5 cores. The figure is its leader's tim
 
 Limits of 1 with inlining of 9, 150, 1000 gained about 4% in another cluster, for 22 s of compiling. The hot code already lies on large pages, within 6 MB.
 **So half the instructions are not half the time.** A leader waits for memory, and those options do not change which lines it touches.
+
+## The clients and the controllers
+
+Neither was changed, since no part of either is worth 1% of a plan. One profile on 6 cores, in percent of each process.
+
+| part | the driver, 0.40 cores | the other client, 0.27 |
+| --- | --- | --- |
+| the benchmark's own thread, with its starts of threads | 24 | 33 |
+| sockets and sleeping | 11 | 19 |
+| the rest of the loop's turn, with 7 on the driver for watching its parked threads | 22 | 14 |
+| threads that were not interrupted, with 4 for thawing on the driver | 17 | 23 |
+| those that were, with 6 for their traces | 10 | 3 |
+| the collector, for 35 objects in each parked thread | 12 | 3 |
+
+The controllers take 0.12 to 0.15 cores in about 700 switches a second, of 200 µs each. Half is their two loops, and half Ratis with gRPC. Fewer wake-ups would lengthen a failover.
+Of a controller's 175 MB, 75 are the class cache and the JVM, which the three share, and 22 its heap.

@@ -27,6 +27,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Moving holds, and splicing a node out of its threads](edits.md)
 - [A shorter path for every call](core.md)
 - [Attempts: a visit that makes nothing but a body](brief-visits.md)
+- [Frames that stay, without a thread](resting-frames.md)
 
 ## Values and weaving
 

@@ -1,6 +1,6 @@
 # Attempts: a visit that makes nothing but a body
 
-A visit of 51,700 instructions spent most of them on making and unmaking its objects. This is the object's side of [the plan for slots](core.md#a-plan-for-slots), which also has the thread's side.
+A visit of 51,700 instructions spent most of them on making and unmaking its objects. This is the object's side, and [heads without segments](core.md#heads-without-segments) are the thread's.
 The result is in [the manual](../docs/internals/brief-visits.md).
 
 ## The options
@@ -58,7 +58,7 @@ The later commit also has the thread's side, and every other change between the 
 | | why |
 | --- | --- |
 | A generated entry for each operation | The arrays of boxes, the handle and the reference were put at 6,000. In an attempt it would save an estimated 1,500, and be a second description of a request |
-| Turning an attempt into an ordinary frame at its first real call | It would still make the segment, the resident object and the monitor. The estimate was 8,000 to 10,000 for each such frame. See the plan below |
+| Turning an attempt into an ordinary frame at its first real call | It would still make the segment, the resident object and the monitor. The estimate was 8,000 to 10,000 for each such frame. It was [built later](resting-frames.md), and the estimate was too high |
 | A smaller log | Narrower fields in a record would save an estimated 10 to 17% of the bytes, not the 40 to 50% that format 4 has added. The log's limit is the same, so only the rate of writes has risen |
 | Cheaper backups and acknowledgements | A backup applies a record in about 2,400 instructions. Sharing streams among shards had gained 2% in a stand-in |
 
@@ -72,31 +72,3 @@ The later commit also has the thread's side, and every other change between the 
   A waiting frame may now hold only numbers and strings. To allow a record of those too, its class must be looked at beforehand, without the lock.
 - **Fewer instructions were to be as much less time,** again. A node's batch holds the messages of about two plans and [begins with cold caches](cold-batches.md), so about half of its time is paid once for each line of code that it touches.
   While any usual call takes the ordinary path, attempts *add* lines to the batch.
-
-## A plan for parked attempts
-
-These usual calls still take the ordinary path. Each needs a segment, a virtual thread, a resident object and a monitor.
-
-| call | instructions | needs |
-| --- | --- | --- |
-| a frame that calls on while it holds its monitor, and its resumption | 26,500 and 25,900 | step 1 |
-| a call back into that hold | 21,000 | step 2 |
-| a frame that waits, and its resumption | 35,000 and 45,000 | step 3 |
-| a call from a frame to an object on the same node | about 30,000 more | step 4 |
-
-The gain comes only when all four are gone from the usual batch, so judge the steps by distinct code for each batch. A waiting frame is already a heap object without a stack (`Frame`, `SavedLocals`).
-So a *parked attempt* can be the `BriefVisit` itself, with its frame, its count of holds, and the state that it began with.
-
-1. **Park at a call.** `Dispatch.leave` lets the frame unwind at any site that can, and `Attempt` gets a third ending. Its live values must pass `WaitingFrames.isApart`.
-   If it holds the monitor, `keep` checks as it does now, but writes nothing: it keeps the encoded state as a *draft*, and enters the attempt in a table by reference. The chain gets its entry for the monitor.
-   The return runs as a new attempt on that body. If that is lost, the body is dirty. So inflation always loads the draft, and rewinds a copy of the saved locals.
-2. **Re-entry** is an attempt whose state is the draft, and whose release replaces the draft. It is allowed if the head's chain names that hold.
-3. **Park at a `wait`.** The release is written, and the entry is a waiter. `WaitingFrames` already gives such frames a new body, and `keep` already notifies them. A notified entry is rewound as an attempt, which takes the monitor by being kept.
-4. **A local call** is a parked attempt and a head that arrives without a message.
-
-**Inflation is the one conversion.** It makes the segment, the resident object with its saved state, the unwound frame and the hold. `ThreadSegments.get` and `ResidentObjects.get`, `all` and `hasAnyOf` must do it first, so that no protocol has to know of the table.
-The body needs the application's code, so it is left to the next maker, which must load the draft and mark every field. That is the hard part on this side: undoing and partial saves assume that a held body is in the heap.
-The simpler first version keeps the parked body untouched, and runs each resumption on a second one that is loaded from the draft, at 1,300 instructions.
-
-Two things would defeat it. A new view inflates every head today, and 28,000 entries at once would make the interrupts late just after a kill: inflate by the evicted member instead.
-And a parked attempt lasts for seconds, so heartbeats, vouchers and pointers must serve it without listing it.

@@ -173,29 +173,7 @@ A node allocates 54 KB a plan, of which no site has over 3, and makes four virtu
 - **Wrong guess: that five visits in six would be attempts at once.** Counters showed 3.7 of 5.5. Another 0.75 met a waiting frame in a hot object, which attempts have since learnt to pass, and 0.7 are lost at the callback.
 - **Wrong guess: that 400 seeds had tested the unlisted heads.** The simulation made no attempts then. With them and the switch at `random`, 1,500 seeds and 14 scenarios had one late error, of a head that had a segment all along and queued for saves.
 
-## A plan for slots
-
-The gain comes when no usual call touches a segment. [Parked attempts](brief-visits.md#a-plan-for-parked-attempts) are the object's side. On the thread's side, a *slot* is a `Head` that stays unlisted for seconds, with a stack of such attempts.
-By the counts above that saves only about 60,000 of a plan's 590,000 instructions. The rest of its worth would be an estimated 170 KB of code that leave the batch, so **measure that first**: time a load whose frames all leave, with the switch at `never` and at `always`.
-
-Listing stays the one conversion. It must then also make the `Outgoing` of each parked call, as `Calls.send` leaves it, or the `Monitors.Wait`. Everything but the following may go on listing the slot. These meet every plan, so each must work on a small interface that a segment and a slot share:
-
-| what meets a parked plan | needs of a slot | today in |
-| --- | --- | --- |
-| `Settled`, and the return | its one open call: target, hop and depth. So a slot is an `Outcall` | `Settling.settled`, `Arrivals.returned` |
-| `Known` | its passed members | `Settling.known` |
-| the timers at 60 ms, to the base and to the tracker | one list of new heads for both, and the `ReportTrail` | `Settling.check`, `HeadReports` |
-| the heartbeat's report, and its retraction | one bit, and the chain. A waiter is in the application for as long as it is a slot | `Heartbeats.examine`, `retract` |
-| `Covered` | its blanket. A slot is dormant by construction, so it needs a voucher only when it wakes, and `letsPass` takes the blanket's | `Vouchers.covered` |
-| a callback | `Head.behind` may be a slot | `Arrivals.called` |
-| the census | a waiter counts as idle | `Census` |
-
-- **Only dormant frames with quiet outer parts may be slots.** An eviction's search then passes them by, as it does such segments, and the sweep lists those that name the lost member.
-  `letsPass` must test the chain and the passed members again if the fence has changed, as `EvictionScan.catchUp` does. A view then lists only the heads that are running.
-- **`Quote.ask` has a `finally`,** so its frame is not dormant, and nor is any waiter like it. Its slot must be among the watchful, which the search and a lapsing blanket go through.
-- **A tenth of the plans are interrupted,** and would be listed. At 7,700 a second that is one in every few batches of a node, which keeps the ordinary path in the cache's way.
-  So a slot must also take an interrupt, and pass an exception on through its tails and its base. Finishing tails without a segment is needed anyway: `TailRunner` uses it only to find its frame, and to fail.
-- In order: tails in an unlisted head; the base with its return and callback; the waiter; interrupts. Extend `Attaching` to list slots at random, and `PassingHeadsTest` with each row above.
+The frames that call on or wait [came next](resting-frames.md).
 
 The clients were not changed. Their carriers take 57 to 70 µs a plan: 12 to 18 in the kernel, about 9 to thaw stacks that the collector has seen, and 4 for the traces of interrupted plans.
 

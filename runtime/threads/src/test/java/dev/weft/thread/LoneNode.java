@@ -603,8 +603,9 @@ final class LoneNode implements AutoCloseable {
 
     /** The next message to the peer that is of one of these types. */
     Message next(Class<?>... types) throws InterruptedException {
+        long end = System.nanoTime() + TimeUnit.SECONDS.toNanos(LIMIT_SECONDS);
         while (true) {
-            Message message = toPeer.poll(LIMIT_SECONDS, TimeUnit.SECONDS);
+            Message message = toPeer.poll(end - System.nanoTime(), TimeUnit.NANOSECONDS);
             assertThat(message).as("one of %s", List.of(types)).isNotNull();
             if (List.of(types).contains(Objects.requireNonNull(message).getClass())) {
                 return message;

@@ -47,7 +47,7 @@ public record SavedLocals(
                 && object1 == null
                 && other.object0 == null
                 && other.object1 == null
-                && (next == null || other.next == null ? next == other.next : next.hasOnlyTheNumbersOf(other.next));
+                && ((next == null || other.next == null) ? next == other.next : next.hasOnlyTheNumbersOf(other.next));
     }
 
     /** Whether the value is one that the application can use. */

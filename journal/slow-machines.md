@@ -27,6 +27,7 @@ What the model (`Fleet`) and the real runs changed:
 - **The age of the lobby's oldest call said 1.6 s where the mean wait was 0.3.** It is now the mean of those that are let in.
 - **With two slow nodes of five, some shards had both as voters,** so each of their saves still waited. One copy now moves. It goes home afterwards, or wandering slowness would give each node ever more partners.
 - **On full cores one node stood still for 15% of the time,** and was allowed 14. So one that is queueing for a core in a full cluster is now allowed more. A stopped process does not queue.
+- **A node that had restarted 15 s before was marked slow,** in a `weft check` on far too few cores. A cold process now has 30 s in a full cluster. That run was not repeated.
 - **Letting a stalling node hand over without the balancer's pace** took the place of its eviction in every seed of `straggler_goes_on`. That was taken out again, since a real hand-over needs several of its moments of running. Only a marked node skips the pace.
 
 The ring gives a machine's nodes different partners only from 64 machines on. Two machines that are lost at once then stop some shard four times as often, and a quarter as many. The gain is modelled only: with 40% more load, a p99 of 370 ms for 1,290.
@@ -46,6 +47,7 @@ All on 3 cores of a busy guest, one run each. Cold code made the calm figures wo
 | 3,000 threads call one object flat out, beside 800 plans a second | behind, after 14 s; the cold cluster was too busy at first | 133 to 341 | 79. The hot shard stayed, and seven made way |
 | `peak` on 8 nodes at more than the cores carry, cold, through a kill | never | | |
 | `peak` on 5 nodes that were 90% busy, each bound to a core, through a kill | never; one stalled for 15% of the time | | |
+| `weft check` with blips and kills, on 5 nodes | twice: a node that had blips, and the cold one above. Nothing was lost or wrong. Much was late, as it was before this work | | |
 | eleven test classes, three at a time | only the node that one of them stops | | |
 
 ## At 4,000 nodes

@@ -29,6 +29,7 @@ final class Symptoms {
     /** A process that is younger than these is loading and compiling its code. */
     private static final long AGE_TO_STALL = 5_000;
 
+    private static final long AGE_TO_STALL_IF_FULL = 30_000;
     private static final long AGE_TO_LAG = 15_000;
 
     private static final double MOST_LAGGED = 10_000;
@@ -104,15 +105,15 @@ final class Symptoms {
         if (millis == 0) {
             return;
         }
-        boolean isCrowded = typical.load >= MOST_TYPICAL_LOAD && load >= FULL_LOAD;
+        boolean isFull = typical.load >= MOST_TYPICAL_LOAD;
+        boolean isCold = last.millis() < (isFull ? AGE_TO_STALL_IF_FULL : AGE_TO_STALL);
+        boolean isCrowded = isFull && load >= FULL_LOAD;
         double allowed =
                 ((isCrowded ? CROWDED_SHARE : ALLOWED_SHARE) + TIMES_TYPICAL_SHARE * typical.stalledShare) * millis;
-        stalled = last.millis() < AGE_TO_STALL
-                ? 0
-                : Math.clamp(stalled + news.stalledMillis() - allowed, 0, MOST_STALLED);
+        stalled = isCold ? 0 : Math.clamp(stalled + news.stalledMillis() - allowed, 0, MOST_STALLED);
         lags = isSettled
                 && last.millis() >= AGE_TO_LAG
-                && typical.load < MOST_TYPICAL_LOAD
+                && !isFull
                 && news.waitArea() >= Math.max(LONG_WAIT, TIMES_TYPICAL_WAIT * typical.meanWait) * millis;
         lagged = Math.clamp(lagged + (lags ? millis : -millis), 0, MOST_LAGGED);
         worstWait = lagged == 0 ? 0 : Math.max(meanWait, worstWait * Math.exp(-millis / MEMORY_OF_WORST));

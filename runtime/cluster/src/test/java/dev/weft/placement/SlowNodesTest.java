@@ -225,6 +225,17 @@ class SlowNodesTest {
     }
 
     @Test
+    void aColdNodeMayStallForLongerOnFullCores() {
+        Fleet fleet = new Fleet(8, 8);
+        fleet.hosts.forEach(host -> host.core = 0.2);
+        fleet.hosts.getFirst().stutter(300, 600);
+        fleet.run(28_000);
+        assertNothingHasMoved(fleet);
+        fleet.run(8_000);
+        assertThat(fleet.marked()).containsExactly(fleet.hosts.getFirst());
+    }
+
+    @Test
     void aColdNodeMayLag() {
         Fleet fleet = new Fleet(8, 8);
         fleet.hosts.getFirst().extraWait = 2_000;

@@ -39,6 +39,7 @@ All on 3 cores of a busy guest, one run each. Cold code made the calm figures wo
 | case | marked after | p99 before the relief, ms | after it |
 | --- | --- | --- | --- |
 | 1 of 5 nodes stops for 300 ms in each 600; 1,500 plans a second | | | 14.5, against 13.1 once it is dead |
+| the same at 3,000 a second | | 348 over the first 30 s | 35.6, against 33.5 |
 | 2 of 5 stop together for 100 ms in each 200; 2,000 a second | about 5 s | | 16.7, against 19.9 once one is dead |
 | 2 of 5 stop for 150 ms in each 450; 1,200 a second | 5 s | 385 to 790 | 13 to 116 |
 | 1 of 6 stops for 100 ms in each 200 | 4 s | 200 to 775 | 121 |

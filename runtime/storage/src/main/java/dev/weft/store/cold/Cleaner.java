@@ -134,8 +134,8 @@ final class Cleaner {
                     } else if (batch.bytes() == 0) {
                         rest();
                     } else {
-                        // It frees more than it takes, so it may use the log's reserve.
-                        files.append(batch, 0, worked -> written(walk, worked));
+                        // It frees more than it takes, so it may use most of the log's reserve.
+                        files.append(batch, sizes.file() / 4, worked -> written(walk, worked));
                     }
                 });
     }

@@ -63,7 +63,15 @@ Three nodes each had 192 MB of heap and as much outside it, and a copy of everyt
 
 On a disk of 400 MB, one node refused with `RefusedError` after 101,300 objects, with 107 MB left. All were right. After three in four were deleted, it took 30,000 more.
 
-MAINJOB
+**The main job never cools,** since it uses under half of its budget. What it pays is the heat, and the list of each class. A read and an edit, with the backup's edit, took these times in ns, in three runs in turn.
+The machine's noise is larger than any difference. `bench peak` itself was not compared.
+
+| | before | after |
+| --- | --- | --- |
+| among 3,000 entries | 285, 241, 277 | 307, 240, 265 |
+| among 750,000 | 3,170, 2,560, 3,210 | 2,360, 2,850, 2,880 |
+| making one of those | 1,260, 1,010, 1,100 | 1,150, 1,340, 1,570 |
+| bytes for each | 98 | 103 |
 
 ## What failed
 

@@ -3,6 +3,7 @@ package dev.weft.store.log;
 import static dev.weft.store.log.Rig.bytes;
 import static dev.weft.store.log.Rig.ref;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.model.Ref;
@@ -67,6 +68,7 @@ class ColdValuesTest {
     private void checkAll() {
         assertThat(copy.refs(Ref.prefix("T"))).containsExactlyInAnyOrderElementsOf(values.keySet());
         values.forEach((ref, value) -> {
+            assertThatCode(() -> copy.read(ref)).doesNotThrowAnyException();
             assertThat(Arrays.equals(copy.read(ref), value)).as("%s", ref).isTrue();
             assertThat(copy.firstByte(ref)).isEqualTo(value[0] & 0xFF);
         });
@@ -241,12 +243,47 @@ class ColdValuesTest {
     }
 
     @Test
-    void aFileOutlastsWhatTheLogOnDiskPointsInto() {
+    void aFileOutlastsWhatTheLogOnDiskPointsInto() throws IOException {
         fillAndCool(KEYS, 100);
         rig.settle(5);
         values.keySet().forEach(ref -> copy.write(ref, null, 0, 0));
         rig.runWithoutTheLog(20);
+        rig.disk.syncFolder();
         restart();
+        checkAll();
+    }
+
+    @Test
+    void changesThatAwaitTheirValueOutlastACompaction() throws IOException {
+        fillAndCool(1, 100);
+        rig.store.keepWarmAtMost(Long.MAX_VALUE);
+        awaitNotAtHand(ref(0));
+        String name = coldFiles().getFirst();
+        byte[] whole = rig.disk.read(name);
+        rig.disk.put(name, new byte[whole.length]);
+        byte[] old = values.get(ref(0));
+        values.put(ref(0), Arrays.copyOf(old, 120));
+        var _ = copy.patch(ref(0), Rig.patch(old, values.get(ref(0))), 0);
+        List<String> before = rig.disk.list();
+        for (int i = 0; i < 300; i++) {
+            put(1, 500);
+            rig.settle();
+        }
+        assertThat(rig.disk.list()).filteredOn(file -> file.startsWith("log-")).doesNotContainAnyElementsOf(before);
+        rig.disk.put(name, whole);
+        restart();
+        checkAll();
+    }
+
+    @Test
+    void anEntryThatIsWrittenOnItsWayToTheDiskStaysWarm() {
+        for (int steps = 0; steps < 200; steps++) {
+            put(0, 100);
+            for (int i = 0; i < steps; i++) {
+                rig.step(random);
+            }
+            assertThat(copy.version(ref(0))).isEqualTo(copy.stamp());
+        }
         checkAll();
     }
 

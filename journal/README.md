@@ -102,6 +102,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A concurrent collector, and a heap that follows its live data](heap.md)
 - [Collecting in turn](collecting-in-turn.md)
 - [A core for each leader](home-cores.md)
+- [What the loop's turn can and cannot save](turn.md)
 - [Starting cold](cold-start.md)
 - [Compiling on few cores](compiling.md)
 - [Rehearsing a crash](rehearsal.md)

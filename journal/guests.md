@@ -5,7 +5,7 @@ These choices differ from its first plan. They were made by reasoning, and the o
 
 | matter | first plan | built | why |
 | --- | --- | --- | --- |
-| guests in memory | a queue of blocks | blocks packed into pages of 0.5 to 32 KB | A block costs one copy and no object. Pages are not reused, so a scan holds them as they are while the log trims |
+| guests in memory | a queue of blocks | blocks packed into pages of 0.5 to 32 KB | A block costs one copy and no object. A page that a scan has seen is not [reused](turn.md), so the scan holds it as it is while the log trims |
 | the opening's entry | the replayed changes | only their stamps | Three records of 100 MB would not fit a message of 256 MB, and the entry must be one. Every copy has the guests already, and one that lacks any now fails loudly |
 | the mark | a key | a number beside the guests | Counts, listings, backups and the test for an empty cluster would each have had to skip the key |
 | trimming | the threads' layer asks for it | each primary does it as the horizon moves | It needs nothing from above |

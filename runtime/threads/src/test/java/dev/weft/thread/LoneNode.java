@@ -171,11 +171,20 @@ final class LoneNode implements AutoCloseable {
 
     /** A node whose runtime reads that clock. Its timers still go by the real one. */
     static LoneNode withClock(LongSupplier nanoTime) {
+        return withLoopAnswering("nanoTime", nanoTime);
+    }
+
+    /** A node whose runtime is told that its batches are being spaced out. */
+    static LoneNode shortOfCores() {
+        return withLoopAnswering("paceNanos", () -> 1_000_000);
+    }
+
+    private static LoneNode withLoopAnswering(String method, LongSupplier answer) {
         return new LoneNode(false, real -> (Loop) Proxy.newProxyInstance(
                 Loop.class.getClassLoader(),
                 new Class<?>[] {Loop.class},
                 (_, called, arguments) ->
-                        called.getName().equals("nanoTime") ? nanoTime.getAsLong() : called.invoke(real, arguments)));
+                        called.getName().equals(method) ? answer.getAsLong() : called.invoke(real, arguments)));
     }
 
     private LoneNode(boolean isClient, UnaryOperator<Loop> wrapLoop) {

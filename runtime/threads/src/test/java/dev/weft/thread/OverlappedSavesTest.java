@@ -109,6 +109,21 @@ class OverlappedSavesTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"4000, false", "4200, true"})
+    void aNodeThatIsShortOfCoresLetsMoreLeaveUnsaved(int bytes, boolean waits) throws Exception {
+        try (LoneNode node = LoneNode.shortOfCores()) {
+            ended(node.call());
+            node.holdSaves(true);
+            hearCall(node, 0, LoneNode.foreignRecord(bytes));
+            if (waits) {
+                assertReturnsOnlyAfterTheSave(node);
+            } else {
+                assertThat(nextReturnsRecords(node)).containsExactly(LoneNode.FOREIGN);
+            }
+        }
+    }
+
+    @ParameterizedTest
     @CsvSource({"7, true", "8, false"})
     void aHolderOfTwoMonitorsTakesALargeSetAlong(long secondMonitor, boolean waits) throws Exception {
         try (LoneNode node = new LoneNode()) {

@@ -69,7 +69,8 @@ public final class Causality {
         // A queue that forms during a wait spreads along nested monitors, so their holder does not wait for one to
         // show.
         boolean holdsOthersUp = isContended || chain.holdsSeveral();
-        return sets.pack(deps, holdsOthersUp ? RecordSets.LARGE_BOUND : RecordSets.SMALL_BOUND, peer, records);
+        int usual = local.loop.paceNanos() > 0 ? RecordSets.PACED_BOUND : RecordSets.SMALL_BOUND;
+        return sets.pack(deps, holdsOthersUp ? RecordSets.LARGE_BOUND : usual, peer, records);
     }
 
     /** The head has brought these records. They stand for all that it had when it last left this member. */

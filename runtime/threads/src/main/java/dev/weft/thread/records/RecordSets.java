@@ -13,6 +13,12 @@ public interface RecordSets {
     /** The bytes of records that a thread takes along without waiting for a save. */
     int SMALL_BOUND = 1_400;
 
+    /**
+     * The same on a node that is short of cores. Its saves are slow, so a long route would stop for one, and be among the slowest. Its
+     * logs commit all the time, so the larger sets soon shrink. See journal/turn.md.
+     */
+    int PACED_BOUND = 4 << 10;
+
     /** The same for a thread that others queue behind. It also bounds what a write or a loan's message carries. */
     int LARGE_BOUND = 16 << 10;
 

@@ -36,7 +36,6 @@ class ColdStatesTest {
     private static final int FOLDERS = 9_000;
     private static final int BYTES = 3_500;
     private static final int STAMPED_ONE_IN = 20;
-    private static final List<Path> APP = List.of(TestApps.of(ColdStatesTest.class));
 
     @TempDir
     private Path dir;
@@ -188,7 +187,7 @@ class ColdStatesTest {
         try (TestCluster cluster = start("cold-states-restored", 1)) {
             Command.weft("restore", backup, "--dir", cluster.dir()).awaitSuccess();
             cluster.run(Clerk.class, "audit").awaitSuccess();
-            try (Web web = Web.start(cluster, APP, List.of())) {
+            try (Web web = Web.start(cluster, app(), List.of())) {
                 assertThat(web.get("metrics").text())
                         .containsPattern("weft_cold_states\\{.*} [4-9]\\d{3}\\.0\n")
                         .containsPattern("weft_cold_reads_total\\{.*} [1-9]\\d{3,}\\.0\n");
@@ -196,9 +195,14 @@ class ColdStatesTest {
         }
     }
 
+    /** No constant, since the nodes initialise this class too. */
+    private static List<Path> app() {
+        return List.of(TestApps.of(ColdStatesTest.class));
+    }
+
     private static TestCluster start(String name, int nodes) throws InterruptedException {
         return TestCluster.start(
-                name, ClusterSpec.of(nodes, APP).withJvmOptions(List.of("-XX:MaxDirectMemorySize=24m")));
+                name, ClusterSpec.of(nodes, app()).withJvmOptions(List.of("-XX:MaxDirectMemorySize=24m")));
     }
 
     private static List<Path> files(TestCluster cluster, String node, String prefix) throws IOException {

@@ -96,6 +96,15 @@ class RestingFramesTest {
             return shelf[0];
         }
 
+        /** The array is an operand during the call. */
+        synchronized void storeTotalOf(Desk other) {
+            shelf[0] = (int) other.total();
+        }
+
+        synchronized int shelved() {
+            return shelf[0];
+        }
+
         int keepATransient(Desk other) {
             Tab tab = new Tab();
             tab.kept = 1;
@@ -112,7 +121,11 @@ class RestingFramesTest {
             all.add(numbers);
             all.add(text);
             all.add(token);
+            int hash = System.identityHashCode(numbers);
             other.add(1);
+            if (hash != System.identityHashCode(numbers)) {
+                throw new IllegalStateException("a variable has another hash");
+            }
             if (token != Tokens.NONE || all.get(0) != numbers || all.get(1) != text || all.get(2) != token) {
                 throw new IllegalStateException("a variable is no longer itself");
             }
@@ -233,6 +246,16 @@ class RestingFramesTest {
         Desk other = elsewhere();
         for (int round = 0; round < ROUNDS; round++) {
             assertThat(desk().changeWhatWasStored(other, new int[] {round})).isEqualTo(round + 1);
+        }
+    }
+
+    @Test
+    void aResultIsStoredInTheFieldsOwnArray() {
+        Desk other = elsewhere();
+        for (int round = 1; round <= ROUNDS; round++) {
+            other.add(1);
+            desk().storeTotalOf(other);
+            assertThat(desk().shelved()).isEqualTo(round);
         }
     }
 

@@ -5,6 +5,7 @@ import dev.weft.objects.shared.Immutables;
 import dev.weft.objects.shared.SharedObject;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.SavedLocals;
+import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.reflect.Classes;
 import dev.weft.values.reflect.FieldSlot;
 import dev.weft.values.reflect.Fields;
@@ -150,6 +151,9 @@ final class LocalCopies {
     }
 
     private <T> T note(Object original, T copy) {
+        if (IdentityHashes.mayHaveOne(original)) {
+            var _ = IdentityHashes.give(copy, System.identityHashCode(original));
+        }
         if (count == 2 * MOST_OBJECTS) {
             hasFailed = true;
         } else {

@@ -60,7 +60,7 @@ public final class FieldHooks {
         }
     }
 
-    /** The field's array is only measured, or stored into under a mark of its own. */
+    /** The field's array is only measured, or stored into under a mark of its own, before the frame can unwind. */
     public static void readOnlyOnce(Frame frame, long mask) {
         if ((frame.readOnly & mask) != mask) {
             frame.readOnly |= mask;

@@ -11,7 +11,6 @@ import dev.weft.weave.hierarchy.ClassInfo.FieldInfo;
 import dev.weft.weave.hierarchy.Hierarchy;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
-import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
@@ -21,6 +20,7 @@ import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Weaves field instructions: notes what a frame may have changed, and turns access to another object into a call. */
@@ -147,7 +147,7 @@ final class FieldSites {
         site.hook(
                 verdict != ReadOnlyAccess.Verdict.HARMLESS
                         ? givesNoPlace(site, index, field.type()) ? "reachedElements" : "reached"
-                        : readsNoElement(site, index) ? "readOnlyOnce" : "readOnly");
+                        : isUsedOnce(site, index) ? "readOnlyOnce" : "readOnly");
         return 0;
     }
 
@@ -175,13 +175,21 @@ final class FieldSites {
                                                 call.typeSymbol().returnType())));
     }
 
-    private static boolean readsNoElement(WovenMethod site, int read) {
+    /** Whether the array is only measured or stored into, and is no operand of a frame that unwinds meanwhile. */
+    private static boolean isUsedOnce(WovenMethod site, int read) {
         Operands.Value array = site.operands.output(read);
         return array != null
                 && array.consumers.stream()
-                        .allMatch(consumer -> site.fills.containsKey(consumer)
-                                || (site.listing.at(consumer) instanceof Instruction use
-                                        && use.opcode() == Opcode.ARRAYLENGTH));
+                        .allMatch(consumer -> (site.fills.containsKey(consumer)
+                                        || site.listing.is(consumer, Opcode.ARRAYLENGTH))
+                                && IntStream.range(read, consumer).noneMatch(between -> mayUnwind(site, between)));
+    }
+
+    /** Any receiver may be a handle, and any of the application's static methods a helper. */
+    private static boolean mayUnwind(WovenMethod site, int index) {
+        return site.listing.at(index) instanceof InvokeInstruction call
+                && (call.opcode() != Opcode.INVOKESTATIC
+                        || site.owner.hierarchy.isWoven(call.owner().asInternalName()));
     }
 
     private static boolean isAssignable(FieldInfo field) {

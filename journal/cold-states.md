@@ -83,6 +83,15 @@ The machine's noise is larger than any difference. `bench peak` itself was not c
 | A long read can be split among the workers | Its first parts filled the cache, and its last waited for room until those had expired. Only a read's first part waits now |
 | A test may damage two nodes' files while the third is away | The third had dropped its copies, as above, so those states were gone. That showed the limit below |
 
+## What a review found
+
+| guess | what happened | now |
+| --- | --- | --- |
+| A write that lengthens no value needs no room | It takes a cold value's place, as do a second read, an edit and a mended value. On a full disk each brought 4 MB into a budget of 1 MB | Reads warm nothing from 85% on, and edits and mended values go from file to file. Whole writes are refused from 93% on, and only while the files are full |
+| A damaged value can be fetched at its present version | A copy that is ahead by one edit has a version that no other has. After a power cut it had to send that value before the others could catch up, so one bad byte closed the shard for good. A busy key never mended either | Each change that is put off keeps its version, so any version since the file's will do |
+| Values of an earlier release can be mended between intact copies | After a power cut only the primary is intact, with the same result | A newer version in the table also shows that its mark is from after the upgrade |
+| A backup's old values are few | They are bounded only by the disk | It fails at a quarter of the heap. Keeping their files would be better |
+
 ## At 4,000 nodes
 
 Nothing is sent while memory has room and the files are sound. A crowded node tells the primaries of its own copies, about four, ten times a second. A damaged value is asked of two or three nodes.

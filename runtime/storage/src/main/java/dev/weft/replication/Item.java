@@ -21,7 +21,7 @@ enum Item {
     CROWDED,
     /** Asks any copy for a value, for {@link Mending}. Body: the key. It has no session. */
     ASK_VALUE,
-    /** Answers that. Number: the version. Body: the copy's mark if it is intact, the key, and the value. */
+    /** Answers that. Number: the version. Body: the copy's mark if that is from after an upgrade, the key, and the value. */
     VALUE,
     /** Opens a session. Number: the term. Body: the leader's stamp, and its last write. */
     PROBE,

@@ -5,10 +5,13 @@ import dev.weft.placement.Layout;
 import dev.weft.placement.Node;
 import dev.weft.store.Store;
 import dev.weft.store.table.Table;
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Replaces a cold value that cannot be read with another copy's. A stamp has one history, so any copy that has the key at the same
@@ -72,9 +75,22 @@ final class Mending {
         }
     }
 
-    /** All that an older format wrote has one version. Intact copies agree on such values if the same term has last opened them. */
+    /**
+     * All that an older format wrote has one version. Copies agree on such values if the same term has last opened them, and that was
+     * after the upgrade. It was for a copy that is intact or has a newer version. After a power cut, none is intact.
+     */
     private static long settledBy(Replica replica) {
-        return replica.intact ? replica.copy().guests().mark() : 0;
+        return replica.intact || hasNewerVersion(replica.copy())
+                ? replica.copy().guests().mark()
+                : 0;
+    }
+
+    private static boolean hasNewerVersion(Store.Copy copy) {
+        List<Ref> newer = new ArrayList<>();
+        for (long next = 0; next < Table.HASHES && newer.isEmpty(); ) {
+            next = copy.changed(Bytes.NONE, Table.OLD_VERSION, next, 1, newer);
+        }
+        return !newer.isEmpty();
     }
 
     private void send(long to, Item item, int shard, long number, Out body) {

@@ -21,6 +21,11 @@ public interface Room {
         public @Nullable String nodeWithoutRoomToLoad(int shard, long bytes) {
             return null;
         }
+
+        @Override
+        public @Nullable String nodeWithoutRoomToChange(int shard) {
+            return null;
+        }
     };
 
     /** This node's. */
@@ -33,4 +38,8 @@ public interface Room {
     /** The same, by {@link MemoryBudget#roomForLoads}. */
     @Nullable
     String nodeWithoutRoomToLoad(int shard, long bytes);
+
+    /** The name of a node that lacks {@linkplain MemoryBudget#hasRoomForChanges room for any change} to the shard, or null. Needs no lock. */
+    @Nullable
+    String nodeWithoutRoomToChange(int shard);
 }

@@ -26,6 +26,9 @@ final class RoomReports implements Room {
     /** What a node reports once it has no room for loads either. */
     private static final long NONE_FOR_LOADS = -1;
 
+    /** The same, once it has no room for any change. */
+    private static final long NONE_FOR_CHANGES = -2;
+
     private static final long LEAST_BYTES_PER_LOOK = 64 << 10;
     private static final long LOOK_NANOS = 200_000_000;
 
@@ -66,7 +69,14 @@ final class RoomReports implements Room {
 
     @Override
     public @Nullable String nodeWithoutRoomToLoad(int shard, long bytes) {
-        return nodeWithout(shard, bytes, budget::roomForLoads, reported -> reported == NONE_FOR_LOADS);
+        return nodeWithout(shard, bytes, budget::roomForLoads, reported -> reported <= NONE_FOR_LOADS);
+    }
+
+    @Override
+    public @Nullable String nodeWithoutRoomToChange(int shard) {
+        return least > NONE_FOR_CHANGES
+                ? null
+                : nodeWithout(shard, NONE_FOR_LOADS, () -> own, reported -> reported == NONE_FOR_CHANGES);
     }
 
     private @Nullable String nodeWithout(int shard, long bytes, LongSupplier roomHere, LongPredicate isTooLittle) {
@@ -129,7 +139,7 @@ final class RoomReports implements Room {
         site.crowding.look();
         long room = Math.min(AMPLE_BYTES, budget.roomForWrites());
         if (room == 0 && budget.roomForLoads() == 0) {
-            room = NONE_FOR_LOADS;
+            room = budget.hasRoomForChanges() ? NONE_FOR_LOADS : NONE_FOR_CHANGES;
         }
         bytesUntilLook = Math.max(LEAST_BYTES_PER_LOOK, room / 16);
         if (Math.abs(room - own) > Math.min(room, own) / 8) {

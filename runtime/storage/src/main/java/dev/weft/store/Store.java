@@ -156,7 +156,7 @@ public interface Store {
         /** As {@link #fetch}, for a copy that {@linkplain Sender#lacks lacks} the value. So a failure is not passed on at once. */
         boolean fetchToMend(Ref ref, Runnable then);
 
-        /** Takes another copy's value, which must never change, if the key is cold and has that version. */
+        /** Takes another copy's value, which must never change, if the key is cold and has had that version since it went cold. */
         void mend(Ref ref, long version, byte[] value);
 
         /** The value's first byte, or -1 if the key has no value. It needs the disk only just after a cold value has been changed in part. */

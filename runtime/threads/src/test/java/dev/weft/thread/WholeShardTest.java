@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.model.Round;
 import dev.weft.thread.change.StoredValue;
+import dev.weft.thread.message.Reply;
 import dev.weft.thread.records.MemberRecords;
 import dev.weft.thread.resident.BackupExports;
 import dev.weft.thread.resident.ShardWriter;
+import dev.weft.thread.state.Outcome;
+import dev.weft.thread.state.ThreadSegment;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -31,6 +34,30 @@ class WholeShardTest {
             node.holdSaves(false);
             assertThat(ended(listing).thrown()).isNull();
         }
+    }
+
+    @Test
+    void aBackupFailsBeforeItsOldValuesFillTheHeap() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            node.fillMemory();
+            Outcome backup = node.threads.start(null, () -> pageAfterAWrite(node), _ -> Reply.EMPTY);
+            assertThat(ended(backup).value()).asString().contains("have outgrown the memory of");
+        }
+    }
+
+    private static String pageAfterAWrite(LoneNode node) {
+        ThreadSegment segment = node.threads.segment();
+        Reply[] page = new Reply[1];
+        node.underLock(wiring -> {
+            BackupExports exports = new BackupExports(wiring.local);
+            ShardWriter writer = new ShardWriter(wiring.local, exports, new MemberRecords(wiring.local), _ -> {});
+            writer.writePrivately(0, LoneNode.COUNTER, StoredValue.of(new byte[1]));
+            var _ = exports.cut(segment.id.origin());
+            var _ = exports.resume(segment.id.origin());
+            writer.writePrivately(0, LoneNode.COUNTER, StoredValue.of(new byte[2]));
+            page[0] = exports.page(segment, 0);
+        });
+        return page[0].kind() == Reply.Kind.FAILED ? page[0].text() : "a page";
     }
 
     @Test

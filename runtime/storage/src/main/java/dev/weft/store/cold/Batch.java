@@ -3,6 +3,7 @@ package dev.weft.store.cold;
 import dev.weft.store.delta.Slice;
 import dev.weft.store.disk.Disk;
 import dev.weft.store.table.ColdEntry;
+import dev.weft.store.table.ColdPart;
 import dev.weft.wire.Bytes;
 import dev.weft.wire.Out;
 import java.io.IOException;
@@ -26,6 +27,21 @@ final class Batch {
     void add(Shelf shelf, ColdEntry entry, List<Slice> value) {
         items.add(new Item(shelf, entry, value, entry.location()));
         bytes += entry.fileBytes();
+    }
+
+    /** Adds those of the cold entries that the cache has, each with the changes that it has put off. */
+    void addRead(Shelf shelf, List<ColdEntry> entries, ReadCache cache) {
+        for (ColdEntry entry : entries) {
+            Slice inFile = cache.take(entry.location());
+            if (inFile != null && !shelf.isGone()) {
+                try {
+                    ColdPart.Taken present = shelf.table().cold.present(entry, inFile);
+                    add(shelf, present.entry(), present.value());
+                } catch (IllegalArgumentException _) {
+                    shelf.lacks(entry.key()); // a change does not fit
+                }
+            }
+        }
     }
 
     long bytes() {

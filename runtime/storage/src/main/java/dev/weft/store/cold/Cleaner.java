@@ -1,8 +1,6 @@
 package dev.weft.store.cold;
 
 import dev.weft.loop.Loop;
-import dev.weft.store.delta.Slice;
-import dev.weft.store.table.ColdEntry;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -119,25 +117,16 @@ final class Cleaner {
     }
 
     private void goOn(Walk walk, Batch batch) {
-        walk.readSome(
-                (shelf, entries) -> {
-                    for (ColdEntry entry : entries) {
-                        Slice value = cache.take(entry.location());
-                        if (value != null) {
-                            batch.add(shelf, entry, List.of(value));
-                        }
-                    }
-                },
-                () -> {
-                    if (!walk.isAtEnd() && !batch.isFull(sizes.batch())) {
-                        goOn(walk, batch);
-                    } else if (batch.bytes() == 0) {
-                        rest();
-                    } else {
-                        // It frees more than it takes, so it may use most of the log's reserve.
-                        files.append(batch, sizes.file() / 4, worked -> written(walk, worked));
-                    }
-                });
+        walk.readSome((shelf, entries) -> batch.addRead(shelf, entries, cache), () -> {
+            if (!walk.isAtEnd() && !batch.isFull(sizes.batch())) {
+                goOn(walk, batch);
+            } else if (batch.bytes() == 0) {
+                rest();
+            } else {
+                // It frees more than it takes, so it may use most of the log's reserve.
+                files.append(batch, sizes.file() / 4, worked -> written(walk, worked));
+            }
+        });
     }
 
     private void written(Walk walk, boolean worked) {

@@ -48,6 +48,10 @@ final class ColdFiles {
     private long bytes;
     private long nextDeletionNanos;
     private boolean hasFailed;
+    private long mostBytes = Long.MAX_VALUE;
+
+    /** The last batch that had to leave the log's reserve was not written. */
+    private boolean isShortOfDisk;
 
     /** @param highestNumber of any file that is there, or that a table points into */
     ColdFiles(
@@ -75,6 +79,27 @@ final class ColdFiles {
 
     long bytes() {
         return bytes;
+    }
+
+    void limit(long most) {
+        mostBytes = most;
+    }
+
+    boolean isAtLimit() {
+        return bytes >= mostBytes;
+    }
+
+    /** Whether there are files, and they can take no more values. */
+    boolean areFull() {
+        return bytes > 0 && (isShortOfDisk || isAtLimit());
+    }
+
+    /** As the next, and it leaves the log its whole reserve. */
+    void append(Batch batch, Consumer<Boolean> outcome) {
+        append(batch, shelves.logReserve(), worked -> {
+            isShortOfDisk = !worked;
+            outcome.accept(worked);
+        });
     }
 
     /**

@@ -53,6 +53,7 @@ public final class ColdValues {
     private final Reads reads;
     private final Cooler cooler;
     private final Cleaner cleaner;
+    private final Rewriter rewriter;
     private final Scrubber scrubber;
     private Runnable onRoom = () -> {};
     private long blockingReads;
@@ -87,8 +88,10 @@ public final class ColdValues {
         cooler = new Cooler(loop, shelves, files, budget, sizes, this::cooled);
         Walk.Reader reader = (shelf, entries, then) -> fetch(shelf, entries, false, true, then);
         cleaner = new Cleaner(loop, shelves, files, sizes, reads.cache, reader);
+        rewriter = new Rewriter(loop, files, sizes, reads.cache, reader);
         scrubber = new Scrubber(loop, reads.cache, () -> new Walk(loop, shelves, sizes, reader, _ -> true));
         budget.count("cold reads", reads::heapBytes);
+        budget.watchColdFiles(files::areFull);
         pointedInto.intStream().filter(file -> !found.containsKey(file)).forEach(file -> damaged(file, "it is gone"));
         watchFiles();
     }
@@ -135,7 +138,7 @@ public final class ColdValues {
 
     /** No more values leave memory once the files take this much. */
     public void limitFiles(long bytes) {
-        cooler.limitFiles(bytes);
+        files.limit(bytes);
     }
 
     public long fileBytes() {
@@ -224,7 +227,7 @@ public final class ColdValues {
         });
         var _ = fetch(shelf, List.of(entry), true, true, () -> {
             slow.cancel();
-            if (warms && isStill(shelf, entry) && isAtHand(entry) && shelves.isLogSound()) {
+            if (warms && isStill(shelf, entry) && isAtHand(entry) && shelves.isLogSound() && cooler.hasRoomToWarm()) {
                 warmUnlessMalformed(shelf, entry);
             }
             then.run();
@@ -243,11 +246,14 @@ public final class ColdValues {
     }
 
     private void applyPutOffChanges(Shelf shelf, Ref key) {
-        ColdEntry entry = shelf.isGone() ? null : shelf.table().cold.find(key);
-        if (entry == null || !shelf.table().cold.hasPutOffChanges(entry)) {
+        ColdEntry entry = shelf.withPutOffChanges(key);
+        if (entry == null) {
             return;
         }
-        if (isAtHand(entry)) {
+        if (!cooler.hasRoomToWarm() && shelf.table().cold.sparesMemory(entry)) {
+            var _ = reads.cache.take(entry.location()); // an unseen value would hold up other reads
+            rewriter.add(shelf, key);
+        } else if (isAtHand(entry)) {
             warmUnlessMalformed(shelf, entry);
         } else {
             var _ = fetch(shelf, List.of(entry), true, true, () -> applyPutOffChanges(shelf, key));
@@ -266,12 +272,25 @@ public final class ColdValues {
         warm(shelf, entry.key(), value);
     }
 
-    /** Takes another copy's value, if the entry is cold and has that version. The value must never change. */
+    /** Takes another copy's value, if the entry is cold and has that version, or had it before some changes that are put off. The value must never change. */
     public void mend(Shelf shelf, Ref key, long version, byte[] value) {
         ColdPart cold = shelf.table().cold;
-        if (cold.find(key) != null && cold.version(key) == version) {
-            warm(shelf, key, value);
+        ColdEntry entry = cold.find(key);
+        if (entry != null && entry.version() == version && !cooler.hasRoomToWarm()) {
+            mendOnDisk(shelf, entry, Slice.of(value));
+        } else if (entry != null) {
+            byte[] present = cold.completeFrom(entry, version, value);
+            if (present != null) {
+                warm(shelf, key, present);
+            }
         }
+    }
+
+    /** It is at hand for whoever waits. If it cannot be written, it is asked for again. */
+    private void mendOnDisk(Shelf shelf, ColdEntry entry, Slice value) {
+        reads.cache.add(entry.location(), value);
+        var _ = reads.cache.take(entry.location());
+        rewriter.mended(shelf, entry);
     }
 
     private void warm(Shelf shelf, Ref key, byte[] value) {

@@ -23,6 +23,9 @@ final class Cooler {
     /** From here on, writers wait for it. */
     private static final int BEHIND_PERCENT = 80;
 
+    /** It is below the point from which writes are refused, so that no read brings that about. */
+    private static final int NO_WARMING_PERCENT = 85;
+
     private static final long GENTLE_ROUND_NANOS = 30_000_000_000L;
 
     /** So a value that is used a few times a second stays, however few others there are. */
@@ -52,7 +55,6 @@ final class Cooler {
     private final Runnable progressed;
 
     private long mostWarmBytes = Long.MAX_VALUE;
-    private long mostFileBytes = Long.MAX_VALUE;
     private @Nullable Round round;
     private long roundBeganNanos;
     private Batch batch = new Batch();
@@ -83,8 +85,9 @@ final class Cooler {
         mostWarmBytes = bytes;
     }
 
-    void limitFiles(long bytes) {
-        mostFileBytes = bytes;
+    /** Whether a cold value may come back to memory. */
+    boolean hasRoomToWarm() {
+        return !isAbove(NO_WARMING_PERCENT);
     }
 
     /** Whether memory fills faster than it makes room, though it can. */
@@ -112,7 +115,7 @@ final class Cooler {
 
     /** Those that lie in a memory that is too full. A stub lies outside the heap, and so needs room there. */
     private List<Hand.Kind> dueKinds() {
-        long warm = files.bytes() < mostFileBytes ? shelves.warmBytes() : 0;
+        long warm = files.isAtLimit() ? 0 : shelves.warmBytes();
         if (warm > mostWarmBytes) {
             return List.of(Hand.Kind.CELL, Hand.Kind.LARGE);
         }
@@ -199,7 +202,7 @@ final class Cooler {
             return;
         }
         batch = new Batch();
-        files.append(full, shelves.logReserve(), worked -> {
+        files.append(full, worked -> {
             if (worked) {
                 isSpent = false;
                 futileRounds = 0;

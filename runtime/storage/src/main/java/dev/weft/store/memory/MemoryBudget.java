@@ -2,6 +2,7 @@ package dev.weft.store.memory;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -65,6 +66,7 @@ public final class MemoryBudget {
     private Amount limit = Amount.UNLIMITED;
 
     private LongSupplier leftByCollection = () -> 0;
+    private BooleanSupplier areColdFilesFull = () -> false;
     private long lastLeft;
 
     /** The least that a collection has left beyond all that is counted, in this period and in the one before. */
@@ -105,6 +107,11 @@ public final class MemoryBudget {
         uncounted = RUNTIME_BYTES;
         uncountedBefore = RUNTIME_BYTES;
         periodStartNanos = nowNanos;
+    }
+
+    /** The supplier says whether some values are on disk, and no more can go there. */
+    public void watchColdFiles(BooleanSupplier areFull) {
+        areColdFilesFull = areFull;
     }
 
     /** Learns from the latest collection, if there has been one, what the application's own data takes. */
@@ -148,6 +155,11 @@ public final class MemoryBudget {
     /** The same for the defaults that loads add. They have more, so that a full node can still be read after most upgrades. */
     public long roomForLoads() {
         return Math.max(0, roomBelow(LOADS_PERCENT).least() + FOR_SLIGHT_GROWTH);
+    }
+
+    /** A write that lengthens no value may still take the place of a cold one. That has no bound while none can go cold in its turn. */
+    public boolean hasRoomForChanges() {
+        return !areColdFilesFull.getAsBoolean() || roomForLoads() > 0;
     }
 
     /** A thirty-second of the heap. Work under way may take this much however full the budget is. */

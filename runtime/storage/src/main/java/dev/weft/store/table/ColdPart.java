@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class ColdPart {
     /** Reads the values that the table needs back. */
     public interface Keeper {
-        /** The entry has put off its first change. This is called during that change. */
+        /** The entry has put off its first change, or has ceased to {@linkplain #sparesMemory spare memory}. This is called during that change. */
         void awaitsValue(Ref key);
 
         /** Warms the entry before it returns. Only a change of an older format needs that. */
@@ -94,7 +94,34 @@ public final class ColdPart {
     /** The present value of an entry whose file has that. It may be the same array. */
     public byte[] complete(ColdEntry entry, byte[] inFile) {
         PutOffChanges changes = putOff.get(entry.location());
-        return changes == null ? inFile : changes.applyTo(inFile);
+        return changes == null ? inFile : changes.applyTo(entry.version(), inFile);
+    }
+
+    /** The same, from the value of that version. Null unless the entry has had that version since it went cold. */
+    public byte @Nullable [] completeFrom(ColdEntry entry, long version, byte[] value) {
+        PutOffChanges changes = putOff.get(entry.location());
+        if (changes == null) {
+            return version == entry.version() ? value : null;
+        }
+        return changes.hasHad(version) ? changes.applyTo(version, value) : null;
+    }
+
+    /** The entry as it is to be written again, with the changes that it has put off. It still has its old location. */
+    public Taken present(ColdEntry entry, Slice inFile) {
+        if (!hasPutOffChanges(entry)) {
+            return new Taken(entry, List.of(inFile));
+        }
+        byte[] value = complete(entry, inFile.toBytes());
+        List<Slice> pieces = List.of(Slice.of(value));
+        return new Taken(
+                new ColdEntry(entry.key(), version(entry.key()), entry.location(), value.length, Summary.of(pieces)),
+                pieces);
+    }
+
+    /** Whether the changes that the entry has put off take less memory than its value would. */
+    public boolean sparesMemory(ColdEntry entry) {
+        PutOffChanges changes = putOff.get(entry.location());
+        return changes == null || changes.heapBytes() < entry.length();
     }
 
     /** Notes that the cold entry is read at that time, which is from 1 to 255. Returns when it last was, or 0. */
@@ -177,7 +204,7 @@ public final class ColdPart {
         return putOff.isEmpty() ? null : putOff.get(location);
     }
 
-    void putOff(ColdEntry base, int kind, Slice change) {
+    void putOff(ColdEntry base, long version, int kind, Slice change) {
         PutOffChanges changes = putOff.get(base.location());
         if (changes == null) {
             changes = new PutOffChanges(base, new Out(0));
@@ -187,9 +214,12 @@ public final class ColdPart {
         }
         int heapBefore = changes.heapBytes();
         int sizeBefore = changes.changes().size();
-        changes.add(kind, change);
+        changes.add(version, kind, change);
         table.count(0, changes.changes().size() - sizeBefore);
         table.cells.countInHeap(changes.heapBytes() - heapBefore);
+        if (heapBefore < base.length() && changes.heapBytes() >= base.length()) {
+            keeper.awaitsValue(base.key());
+        }
     }
 
     /** Appends what follows the key of a cold entry in a section. */
@@ -213,7 +243,7 @@ public final class ColdPart {
             ColdEntry base =
                     new ColdEntry(entry.key(), section.i64(), entry.location(), entry.length(), entry.summary());
             while (changes.remaining() > 0) {
-                putOff(base, changes.u8(), Slice.read(changes));
+                putOff(base, changes.i64(), changes.u8(), Slice.read(changes));
             }
         }
     }
@@ -226,6 +256,6 @@ public final class ColdPart {
         stubBytes = 0;
     }
 
-    /** A warm entry that is about to be written to a file. Its value's pieces never change. */
+    /** An entry that is about to be written to a file. Its value's pieces never change. */
     public record Taken(ColdEntry entry, List<Slice> value) {}
 }

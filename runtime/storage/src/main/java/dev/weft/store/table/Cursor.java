@@ -309,7 +309,7 @@ public final class Cursor implements Delta.Follower {
 
     private void putOff(long version, int kind, Slice change) {
         writes(version);
-        table.cold.putOff(cold(), kind, change);
+        table.cold.putOff(cold(), version, kind, change);
         cell.setVersion(version);
     }
 

@@ -89,15 +89,20 @@ class ColdValuesTest {
             values.remove(ref);
             var _ = copy.write(ref, null, 0, 0);
         } else if (kind < 4) {
-            Edits edits = new Edits();
-            edits.set(random.nextInt(Math.min(old.length, 100)), random.nextInt(), 1);
-            values.put(ref, old.clone());
-            edits.applyTo(values.get(ref));
-            var _ = copy.edit(ref, edits, 0);
+            edit(ref);
         } else {
             values.put(ref, Arrays.copyOf(old, 1 + random.nextInt(old.length + 50)));
             var _ = copy.patch(ref, Rig.patch(old, values.get(ref)), 0);
         }
+    }
+
+    private void edit(Ref ref) {
+        byte[] value = values.get(ref).clone();
+        Edits edits = new Edits();
+        edits.set(random.nextInt(Math.min(value.length, 100)), random.nextInt(), 1);
+        edits.applyTo(value);
+        values.put(ref, value);
+        var _ = copy.edit(ref, edits, 0);
     }
 
     static LongStream seeds() {
@@ -114,6 +119,9 @@ class ColdValuesTest {
         for (int life = 0; life < 8; life++) {
             Map<Long, Map<Ref, byte[]>> byStamp = new HashMap<>(Map.of(copy.stamp(), Map.copyOf(values)));
             Map<Long, Long> positions = new HashMap<>(Map.of(copy.stamp(), 0L));
+            if (seed % 3 == 2) {
+                rig.store.limitMemory(1_000, 1_000); // so changes stay put off
+            }
             int busyOneIn = 1 + random.nextInt(30);
             for (int steps = random.nextInt(6_000); steps > 0; steps--) {
                 rig.step(random);
@@ -195,10 +203,12 @@ class ColdValuesTest {
         assertThat(rig.store.coldUse().blockingReads()).isZero();
     }
 
-    private void awaitNotAtHand(Ref ref) {
+    /** False if it is warm. */
+    private boolean awaitNotAtHand(Ref ref) {
         for (int i = 0; i < 1_000 && copy.isAtHand(ref); i++) {
             rig.settle(1);
         }
+        return !copy.isAtHand(ref);
     }
 
     @Test
@@ -301,6 +311,98 @@ class ColdValuesTest {
         checkAll();
     }
 
+    /** Four times the memory is in files that may not grow. */
+    private void fillTheDisk() {
+        fillAndCool(200, 20_000);
+        rig.store.keepWarmAtMost(Long.MAX_VALUE);
+        rig.store.limitMemory(1 << 20, 1 << 20);
+        rig.store.limitColdFiles(0);
+    }
+
+    private void assertThatItFits() {
+        assertThat(copy.bytes()).isLessThan(900 << 10);
+    }
+
+    @Test
+    void readsBringBackOnlyWhatFits() {
+        fillTheDisk();
+        for (Ref ref : values.keySet()) {
+            for (int pass = 0; pass < 2 && awaitNotAtHand(ref); pass++) {
+                copy.fetchForCall(ref, () -> {});
+                rig.commitOnce();
+            }
+        }
+        assertThatItFits();
+        assertThat(rig.store.coldUse().values()).isLessThan(200);
+    }
+
+    @Test
+    void mendingBringsBackOnlyWhatFits() {
+        fillTheDisk();
+        values.forEach((ref, value) -> {
+            copy.mend(ref, copy.version(ref), value);
+            assertThat(copy.isAtHand(ref)).isTrue();
+            assertThat(copy.read(ref)).isEqualTo(value);
+        });
+        assertThatItFits();
+    }
+
+    @Test
+    void editsStayPutOffUntilThereIsRoom() {
+        fillTheDisk();
+        values.keySet().forEach(this::edit);
+        rig.settle(100);
+        assertThatItFits();
+        checkAll();
+        rig.store.limitColdFiles(Long.MAX_VALUE);
+        rig.settle(2_000);
+        long before = rig.store.coldUse().blockingReads();
+        values.keySet().forEach(copy::firstByte);
+        assertThat(rig.store.coldUse().blockingReads())
+                .as("reads for changes that are put off")
+                .isEqualTo(before);
+        restart();
+        checkAll();
+    }
+
+    @Test
+    void editsThatArePutOffNeverTakeMuchMoreThanTheirValue() {
+        fillTheDisk();
+        values.keySet().forEach(this::edit);
+        rig.settle(100);
+        Ref cold = values.keySet().stream()
+                .filter(this::awaitNotAtHand)
+                .findFirst()
+                .orElseThrow();
+        long before = copy.bytes();
+        for (int i = 0; i < 300; i++) {
+            IntStream.range(0, 100).forEach(_ -> edit(cold));
+            rig.settle(1);
+        }
+        assertThat(copy.bytes() - before).isLessThan(40_000);
+        checkAll();
+    }
+
+    @Test
+    void aFileIsEmptiedOfValuesWhoseEditsArePutOff() {
+        fillAndCool(600, 500);
+        rig.store.keepWarmAtMost(Long.MAX_VALUE);
+        rig.store.limitMemory(1_000, 1_000);
+        for (int key = 0; key < 600; key++) {
+            if (key % 4 == 0) {
+                edit(ref(key));
+            } else {
+                values.remove(ref(key));
+                var _ = copy.write(ref(key), null, 0, 0);
+            }
+        }
+        rig.settle(1_000);
+        assertThat(rig.store.coldUse().values()).isEqualTo(150);
+        assertThat(rig.store.coldUse().fileBytes()).isLessThan(150 * 530 * 3 / 2 + (4 << 10));
+        restart();
+        checkAll();
+    }
+
     @Test
     void anyDamagedByteIsNoticed() throws IOException {
         fillAndCool(1, 30);
@@ -371,6 +473,74 @@ class ColdValuesTest {
         assertThat(copyTo(peer, shared)).isPositive();
         peer.settle(100);
         rig = peer;
+        restart();
+        checkAll();
+    }
+
+    /** Both stores cool, rewrite and compact while the chunks go, and the receiver keeps what it has from the last round. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aCopyThatIsTakenUnderWritesOutlastsPowerCuts(long seed) {
+        random = new Random(seed);
+        Rig peer = start(new MemoryDisk());
+        Map<Ref, byte[]> peersValues = Map.of();
+        for (int round = 0; round < 4; round++) {
+            if (random.nextBoolean()) {
+                peer.store.limitMemory(1_000, 1_000);
+            }
+            IntStream.range(0, 40).forEach(_ -> changeOne());
+            rig.settle(random.nextInt(30));
+            Store.Copy old = peer.store.copy(0);
+            boolean isWhole = copyUnderWrites(peer, old == null ? 0 : old.stamp(), random.nextInt(3_000));
+            peersValues = isWhole ? Map.copyOf(values) : peersValues;
+            peer.settle(isWhole ? 1 + random.nextInt(30) : 0);
+            peer.disk.powerCut(random);
+            peer = start(peer.disk);
+            assertThat(peer.store.damage()).isNull();
+            Store.Copy kept = peer.store.copy(0);
+            assertThat(kept == null ? 0 : kept.size()).isEqualTo(peersValues.size());
+            peersValues.forEach((ref, value) -> assertThat(kept.read(ref)).isEqualTo(value));
+        }
+    }
+
+    /** False if it has not ended within so many steps. */
+    private boolean copyUnderWrites(Rig peer, long knownUpTo, int steps) {
+        copy.passOn();
+        Store.Staged staged = peer.store.stage(0);
+        Store.Scan scan = copy.scan(knownUpTo);
+        copy.sendTo((run, length, _, _) -> staged.apply(run, 0, length));
+        boolean more = true;
+        for (int step = 0; step < steps && more; step++) {
+            rig.step(random);
+            peer.step(random);
+            if (random.nextInt(10) == 0) {
+                changeOne();
+            }
+            if (random.nextInt(5) == 0 && scan.isReady(256, () -> {})) {
+                Out chunk = new Out();
+                more = scan.next(chunk, 256);
+                assertThat(staged.install(chunk.array(), 0, chunk.size())).isTrue();
+            }
+        }
+        copy.sendTo((_, _, _, _) -> {});
+        if (!more) {
+            var _ = staged.commit(new byte[0]);
+        }
+        return !more;
+    }
+
+    @Test
+    void keysOfAnyLengthGoCold() {
+        for (int length = 1; length < 4_090; length += 1 + length / 20) {
+            Ref ref = Ref.of("T", "k".repeat(length));
+            values.put(ref, bytes(random, 100));
+            var _ = copy.write(ref, values.get(ref).clone(), 0, 0);
+        }
+        rig.settle(1_000);
+        assertThat(rig.store.coldUse().values()).isEqualTo(values.size());
+        values.keySet().forEach(this::edit);
+        checkAll();
+        rig.settle(1_000);
         restart();
         checkAll();
     }

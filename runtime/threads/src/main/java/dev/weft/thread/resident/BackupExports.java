@@ -43,6 +43,12 @@ public final class BackupExports {
     private static final int PAGE_BYTES = 256 * 1024;
     private static final int KEYS_OF_A_PART = 1024;
 
+    /** A shard may be far larger than the heap. So an export fails once its old values take this many allowances, which is a quarter of it. */
+    private static final int KEPT_ALLOWANCES = 8;
+
+    /** About what the objects take that keep an old value. */
+    private static final int OVERHEAD_BYTES = 128;
+
     /** One shard as it was at a stamp. */
     private static final class Cut {
         final long stamp;
@@ -60,10 +66,6 @@ public final class BackupExports {
 
         boolean isWritten;
 
-        /** Why a value was replaced without being kept. */
-        @Nullable
-        String failure;
-
         Cut(long stamp, long keys) {
             this.stamp = stamp;
             this.parts = Math.toIntExact(keys / KEYS_OF_A_PART + 1);
@@ -77,6 +79,16 @@ public final class BackupExports {
     private static final class Export {
         final Int2ObjectLinkedOpenHashMap<Cut> cuts = new Int2ObjectLinkedOpenHashMap<>();
         boolean holding = true;
+        long keptBytes;
+
+        /** Why a value was replaced without being kept. */
+        @Nullable
+        String failure;
+
+        void fail(String why) {
+            failure = why;
+            cuts.values().forEach(cut -> cut.replaced.clear());
+        }
     }
 
     private final LocalMember local;
@@ -97,23 +109,36 @@ public final class BackupExports {
             for (Export export : exports.values()) {
                 Cut cut = export.cuts.get(shard);
                 if (cut != null) {
-                    keepValue(cut, shard, ref);
+                    keepValue(export, cut, shard, ref);
                 }
             }
         }
     }
 
-    private void keepValue(Cut cut, int shard, Ref ref) {
+    private void keepValue(Export export, Cut cut, int shard, Ref ref) {
         cut.isWritten = true;
         int part = Shards.part(ref, cut.parts);
-        if ((part >= cut.nextPart || cut.unread.contains(ref)) && isAsAtCut(cut, shard, ref)) {
-            try {
-                cut.replacedIn(part)
-                        .put(ref, Objects.requireNonNull(local.shards().read(shard, ref)));
-            } catch (UncheckedIOException e) {
-                cut.failure = e.getMessage();
-            }
+        if (export.failure != null
+                || (part < cut.nextPart && !cut.unread.contains(ref))
+                || StoredKeys.isOfTheShard(ref)
+                || !isAsAtCut(cut, shard, ref)) {
+            return;
         }
+        try {
+            byte[] value = Objects.requireNonNull(local.shards().read(shard, ref));
+            cut.replacedIn(part).put(ref, value);
+            export.keptBytes += keptBytes(ref, value);
+        } catch (UncheckedIOException e) {
+            export.fail(String.valueOf(e.getMessage()));
+        }
+        if (export.keptBytes / KEPT_ALLOWANCES > local.shards().room().budget().allowance()) {
+            export.fail("the objects that were changed meanwhile have outgrown the memory of "
+                    + local.nameOf(local.self) + ". Try again when fewer change");
+        }
+    }
+
+    private static long keptBytes(Ref ref, byte[] value) {
+        return (long) OVERHEAD_BYTES + ref.bytes().length + value.length;
     }
 
     private boolean isAsAtCut(Cut cut, int shard, Ref ref) {
@@ -171,8 +196,8 @@ public final class BackupExports {
         if (export == null || cut == null || Stamp.term(cut.stamp) != shards.term(shard)) {
             return Reply.of(Reply.Kind.FAILED, "shard " + shard + " moved while it was being read");
         }
-        if (cut.failure != null) {
-            return Reply.of(Reply.Kind.FAILED, cut.failure);
+        if (export.failure != null) {
+            return Reply.of(Reply.Kind.FAILED, export.failure);
         }
         while (cut.unread.isEmpty() && cut.nextPart < cut.parts) {
             listNextPart(cut, shard);
@@ -192,6 +217,7 @@ public final class BackupExports {
                 break;
             }
             cut.unread.removeFirst();
+            export.keptBytes -= kept == null ? 0 : keptBytes(ref, kept);
             In stored = kept != null ? new In(kept) : Objects.requireNonNull(shards.view(shard, ref));
             new SavedState(ref, StoredValue.state(stored)).write(page);
         }

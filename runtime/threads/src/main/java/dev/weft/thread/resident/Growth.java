@@ -7,6 +7,7 @@ import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.change.TransactionKeys;
 import dev.weft.thread.state.ResidentBody.Making;
 import dev.weft.thread.state.ResidentObject;
+import java.util.Arrays;
 
 /** Refuses to let a shard grow while a node that keeps it has no room. Needs no lock. */
 public final class Growth {
@@ -39,6 +40,11 @@ public final class Growth {
             if (node != null) {
                 throw refusal(resident.ref + (isNew ? " cannot be made" : " cannot grow by " + more + " bytes"), node);
             }
+        } else {
+            String node = local.shards().room().nodeWithoutRoomToChange(resident.shard);
+            if (node != null && !Arrays.equals(state, resident.state())) {
+                throw refusal(resident.ref + " cannot be changed", node);
+            }
         }
     }
 
@@ -49,7 +55,9 @@ public final class Growth {
 
     /** The same, for a state that grows by so many bytes. */
     public static boolean hasRoom(LocalMember local, Ref ref, int shard, long more) {
-        return more <= 0 || local.shards().room().nodeWithout(shard, more + toLeave(ref, false, more)) == null;
+        return more <= 0
+                ? local.shards().room().nodeWithoutRoomToChange(shard) == null
+                : local.shards().room().nodeWithout(shard, more + toLeave(ref, false, more)) == null;
     }
 
     /** How much of the reserve that growth must leave to others. Records of work that has been let in may use half of it. */

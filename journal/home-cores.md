@@ -58,6 +58,7 @@ The limit matters more than the slope: in a collection the gaps widen, batches g
 | --- | --- | --- |
 | Who gets which core? | Each process writes its core and its load into a shared file, and takes the core with most room | Locks alone know no loads, and would put three nodes beside a core with two clients. `/proc/stat` blurs them, since free threads fill every gap |
 | Do all count alike? | A leader counts a lighter one by the cube of their ratio, and the lighter one then makes way | Three nodes on one core would never move to a core with a node and two clients |
+| And if another program fills a core? | A leader that waits for 45% of its time, and 15% more than the table explains, leaves for 2 s, and twice as long each time. Its row keeps others from taking its place | Such a core looks empty in the table. A fifth unexplained was the first rule, and freed most leaders: logs, collectors and wake-ups cost a lone one that much |
 | How many processors does the application count? | All, by `-XX:ActiveProcessorCount` | The JVM would ask for the calling thread's |
 | What of threads that the leader starts? | They inherit its class too, by which the next look finds and frees them | `Thread` is loaded too early to be patched |
 | And processes? | `ProcessBuilder` is patched to free all first | A child may count its processors at once |

@@ -26,8 +26,8 @@ final class CoreTable implements AutoCloseable {
     private static final int ROW_BYTES = Long.BYTES + Integer.BYTES + Float.BYTES;
     private static final int ROWS = 1_024;
 
-    /** A leader uses that share of that core. */
-    record Claim(int core, double share) {}
+    /** A leader uses that share of that core. One that is not bound has left it to a stranger, and keeps others from taking its place. */
+    record Claim(int core, double share, boolean isBound) {}
 
     private final FileChannel channel;
     private final ByteBuffer rows = ByteBuffer.allocate(ROWS * ROW_BYTES);
@@ -46,14 +46,14 @@ final class CoreTable implements AutoCloseable {
             long age = now - rows.getLong();
             int core = rows.getInt();
             double share = rows.getFloat();
-            if (!isOwn && -FRESH_NANOS < age && age < FRESH_NANOS && share > 0) {
-                claims.add(new Claim(core, share));
+            if (!isOwn && -FRESH_NANOS < age && age < FRESH_NANOS && Math.abs(share) > 0) {
+                claims.add(new Claim(core, Math.abs(share), share > 0));
             }
         }
         return claims;
     }
 
-    void claim(long now, int core, double share) throws IOException {
+    void claim(long now, Claim claim) throws IOException {
         for (int row = 0; ownPosition < 0; row++) {
             if (row == ROWS) {
                 throw new IOException("over " + ROWS + " processes have a row");
@@ -62,8 +62,9 @@ final class CoreTable implements AutoCloseable {
                 ownPosition = row * ROW_BYTES;
             }
         }
+        float signed = (float) (claim.isBound() ? claim.share() : -claim.share());
         channel.write(
-                rows.clear().putLong(now).putInt(core).putFloat((float) share).flip(), ownPosition);
+                rows.clear().putLong(now).putInt(claim.core()).putFloat(signed).flip(), ownPosition);
     }
 
     @Override

@@ -108,13 +108,20 @@ public final class HomeCore {
                 choice.rest(now);
             }
             BitSet cores = choice.wantsCore(now) ? cores() : new BitSet();
-            loop.setBound(!cores.isEmpty());
-            if (cores.isEmpty()) {
-                free();
+            if (!cores.isEmpty()) {
+                choice.choose(now, cores, others.claims(now), thread);
+            } else if (choice.wantsCore(now)) {
+                choice.rest(now);
+            }
+            CoreTable.Claim claim = choice.claim();
+            if (claim != null) {
+                others.claim(System.nanoTime(), claim);
+            }
+            loop.setBound(claim != null && claim.isBound());
+            if (claim != null && claim.isBound()) {
+                bind(loop.leaderId(), claim.core());
             } else {
-                int core = choice.choose(cores, others.claims(now), thread);
-                others.claim(System.nanoTime(), core, choice.share());
-                bind(loop.leaderId(), core);
+                free();
             }
         }
     }

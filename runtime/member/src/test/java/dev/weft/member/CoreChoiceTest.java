@@ -28,7 +28,32 @@ class CoreChoiceTest {
     }
 
     private CoreChoice busy(double share) {
-        return after(new CoreChoice(now), true, share, 0.1);
+        return after(new CoreChoice(now), true, share, 0.05);
+    }
+
+    /** Returns the core that it is then bound to, or -1. */
+    private int choose(CoreChoice choice, BitSet cores, List<Claim> claims, int start) {
+        choice.choose(now, cores, claims, start);
+        Claim claim = choice.claim();
+        return claim != null && claim.isBound() ? claim.core() : -1;
+    }
+
+    /** In how many of 200 looks it is bound to its only core, where it waits for that share of its time. */
+    private int looksBound(double waited, List<Claim> others) {
+        CoreChoice choice = busy(0.35);
+        int bound = 0;
+        for (int look = 0; look < 200; look++) {
+            now += LOOK_NANOS;
+            choice.saw(now, true, 0.35, waited);
+            if (choice.wantsCore(now) && choose(choice, cores(0, 1), others, 0) == 0) {
+                bound++;
+            } else {
+                assertThat(choice.claim())
+                        .extracting(Claim::core, Claim::isBound)
+                        .containsExactly(0, false);
+            }
+        }
+        return bound;
     }
 
     private static BitSet cores(int from, int to) {
@@ -48,12 +73,22 @@ class CoreChoiceTest {
     @Test
     void aLeaderKeepsItsCoreUnlessAnotherHasMuchMoreRoomOrItMayNotUseIt() {
         CoreChoice choice = busy(0.4);
-        assertThat(choice.choose(cores(4, 6), List.of(new Claim(5, 0.4)), 0)).isEqualTo(4);
-        assertThat(choice.choose(cores(4, 6), List.of(new Claim(4, 0.45), new Claim(5, 0.4)), 0))
+        assertThat(choose(choice, cores(4, 6), List.of(new Claim(5, 0.4, true)), 0))
                 .isEqualTo(4);
-        assertThat(choice.choose(cores(4, 6), List.of(new Claim(4, 0.6), new Claim(5, 0.4)), 0))
+        assertThat(choose(choice, cores(4, 6), List.of(new Claim(4, 0.45, true), new Claim(5, 0.4, true)), 0))
+                .isEqualTo(4);
+        assertThat(choose(choice, cores(4, 6), List.of(new Claim(4, 0.6, true), new Claim(5, 0.4, true)), 0))
                 .isEqualTo(5);
-        assertThat(choice.choose(cores(2, 3), List.of(new Claim(2, 0.9)), 0)).isEqualTo(2);
+        assertThat(choose(choice, cores(2, 3), List.of(new Claim(2, 0.9, true)), 0))
+                .isEqualTo(2);
+    }
+
+    @Test
+    void aLeaderSeldomStaysOnACoreThatAStrangerFills() {
+        assertThat(looksBound(0.5, List.of())).isLessThan(50);
+        assertThat(looksBound(0.5, List.of(new Claim(0, 0.4, false)))).isLessThan(50);
+        assertThat(looksBound(0.5, List.of(new Claim(0, 0.4, true)))).isEqualTo(200);
+        assertThat(looksBound(0.25, List.of())).isEqualTo(200);
     }
 
     @Test
@@ -72,13 +107,13 @@ class CoreChoiceTest {
         List<CoreChoice> leaders = new ArrayList<>();
         for (int i = 0; i < SHARES.length; i++) {
             leaders.add(busy(SHARES[i]));
-            leaders.getLast().choose(cores(homes[i], homes[i] + 1), List.of(), 0);
+            choose(leaders.getLast(), cores(homes[i], homes[i] + 1), List.of(), 0);
         }
         int[] before = {};
         for (int round = 0; round < 5; round++) {
             before = homes.clone();
             for (int i = 0; i < SHARES.length; i++) {
-                homes[i] = leaders.get(i).choose(cores(0, cores), claimsBut(i, homes), i);
+                homes[i] = choose(leaders.get(i), cores(0, cores), claimsBut(i, homes), i);
             }
         }
         assertThat(homes).isEqualTo(before);
@@ -90,7 +125,7 @@ class CoreChoiceTest {
     private static List<Claim> claimsBut(int own, int[] homes) {
         return IntStream.range(0, SHARES.length)
                 .filter(other -> other != own)
-                .mapToObj(other -> new Claim(homes[other], SHARES[other]))
+                .mapToObj(other -> new Claim(homes[other], SHARES[other], true))
                 .toList();
     }
 }

@@ -15,10 +15,12 @@ class CoreTableTest {
         Path file = Files.writeString(folder.resolve("cores"), "whatever stood here before it");
         try (CoreTable own = new CoreTable(file);
                 CoreTable other = new CoreTable(file)) {
-            own.claim(1_000, 3, 0.5);
+            own.claim(1_000, new CoreTable.Claim(3, 0.5, true));
             assertThat(own.claims(2_000)).isEmpty();
-            assertThat(other.claims(2_000)).containsExactly(new CoreTable.Claim(3, 0.5));
+            assertThat(other.claims(2_000)).containsExactly(new CoreTable.Claim(3, 0.5, true));
             assertThat(other.claims(1_000 + CoreTable.FRESH_NANOS)).isEmpty();
+            own.claim(1_000, new CoreTable.Claim(3, 0.5, false));
+            assertThat(other.claims(2_000)).containsExactly(new CoreTable.Claim(3, 0.5, false));
         }
     }
 

@@ -31,3 +31,38 @@ The budget is a guess, from throwaway patches that left out fencing, leases and 
 | controllers | not measured | | 26 | | 10 |
 
 The machines differ, so the columns do not show what a change gained. [Frames without stacks](flat-calls.md) and [cheap saves](cheap-saves.md#what-saving-costs-on-full-cores) have such comparisons.
+
+## Where the time goes with bound leaders
+
+The full `peak` on 6 cores of a busy AMD guest, at about 3c926abf, in the 19 s before the kill. The host took 0.2 of those cores, and made all work about a quarter slower than on a quiet day.
+Rows are the threads' own times. The leaders' is divided by a profile of two nodes.
+
+| part | µs a plan |
+| --- | --- |
+| attempts, with the application and the codecs | 138 |
+| ordinary calls, and interrupted threads | 29 |
+| the store's write in those | 31 |
+| replication in the loop's turn | 61 |
+| arrivals, and other messages of threads | 41 |
+| kernel sockets | 58 |
+| links, timers and the scheduler | 47 |
+| sleeping and waking | 21 |
+| the collector's calls | 6 |
+| **the nodes' leaders** | **433** |
+| their logs | 59 |
+| their collectors; compilers; other threads | 20; 14; 5 |
+| clients, of which the benchmark's own threads are 27 | 93 |
+| controllers | 21 |
+| **all; the limit is 185** | **645** |
+
+That is 4.96 cores, and 0.86 were idle. A node's leader ran for 42% of the time, waited for its core for 25%, and slept for the rest. Its log's thread waited four times as long as it ran.
+A leader that waits less runs more batches, so this is not what a plan must cost: on 4 full cores, 7 nodes did the same rate at 445 µs.
+
+The typical plan took 25 ms and the slowest 1% over 65. In an earlier run each of a plan's two saves took about 8 ms: 3.6 until its commit began, 1.4 for the commit, and two hops.
+The slowest plans [met a collection](heap.md#a-cycle-within-touched-memory). After the kill the full rate was back in 5.7 s. In a like run the compilers had 15% of the nodes' time meanwhile, and new copies under 1%.
+
+| in the way of | what | measured |
+| --- | --- | --- |
+| 5 cores | Collections cover half the time, and a plan that meets one takes 70% longer | p99 63 ms in one run, and 227 in one whose backlog lasted 13 s |
+| 4 cores | The same, and a kill's backlog with nothing to spare | With 7 warm nodes and no fault, a p50 of 33 to 49 ms and a p99 of 100 to 140, under mixed settings |
+| 6 GB | Each node allocates about 50 MB a second, and half the growth doubles its cycles | Growths of 512, 256 and 192 MB gave nodes of 930, 690 and 540 MB, whose collectors took 2, 4 and 4.5% of a core |

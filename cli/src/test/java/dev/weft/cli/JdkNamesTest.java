@@ -33,7 +33,7 @@ class JdkNamesTest {
 
     /** These look up only public names, those that a stack shows, or those of the application, of a library or of Weft. */
     private static final String MAY_LOOK_UP = """
-            JdkMethods Levels LineHooks LogContext Places PlainSubmissions
+            IdleRest JdkMethods Levels LineHooks LogContext Places PlainSubmissions ProcessPatch
             AppClasses AppLambdas Attention CallbackTypes CallSites Catalog Classes CompleterPatch ConstructorAnalysis Death DefaultArguments DefaultsStubs EditedMethods ExposedMethod FieldHandles Gateway GoneNames Guard
             GuardedThreads IdentitySites IndirectCalls Initialisers JdkMethods JdkSuperclass KnownClasses Loggers LookupSubstitutes LoopLock OwnJackson PossibleReads Program
             ProtocolClasses RefusedClasses RunningVersion ScalaEnums SerialHooks FlatGenerator SharedClasses SharedType SocketPatch Staging

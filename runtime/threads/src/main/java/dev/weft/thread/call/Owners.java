@@ -141,6 +141,7 @@ public final class Owners {
         }
         boolean closed = local.view().hasUnclaimedLoans(route.shard) || isLockedByStuck.test(route.ref);
         if (!closed && !local.shards().isAtHand(route.shard, route.ref)) {
+            route.segment.countReadWait();
             local.shards().fetchForCall(route.shard, route.ref, route.segment::wake);
             return 0;
         }

@@ -46,6 +46,9 @@ public class Progress {
     /** The present wait in the runtime, or the one that is about to begin, is for a save of the thread's own writes. */
     private boolean awaitsSave;
 
+    /** The same, for a state that is read from disk. */
+    private boolean awaitsRead;
+
     /** It has written, or made a call that may have, since its last such wait. A wait for others' writes shows no pace. */
     private boolean mayHaveWritten;
 
@@ -149,6 +152,14 @@ public class Progress {
             mayHaveWritten = false;
             endStep(now, thawedNanos, true);
         }
+        // A loop may read each of its objects only once, on different members. So one very slow read must show the
+        // pace.
+        boolean readSlowly = false;
+        if (activity == Activity.RUNTIME && awaitsRead) {
+            awaitsRead = false;
+            endStep(now, thawedNanos, true);
+            readSlowly = slowSteps != null && now - sinceNanos > LONG_WAIT_NANOS;
+        }
         // A short wait at the gate counts as any other.
         boolean passedGate = wasAtGate && !atGate && now - sinceNanos > LONG_WAIT_NANOS;
         wasAtGate = atGate;
@@ -164,12 +175,20 @@ public class Progress {
         sinceNanos = now;
         unservedShard = -1;
         savesAwaited = 0;
-        return hasWorked() || passedGate || (slowSteps != null && slowSteps.countedNanos() >= ENOUGH_NANOS);
+        return hasWorked()
+                || passedGate
+                || readSlowly
+                || (slowSteps != null && slowSteps.countedNanos() >= ENOUGH_NANOS);
     }
 
     /** Whether what there is to tell is more than a slow pace, which faults in a row look like too. */
     public final boolean hasWorked() {
         return countedNanos >= ENOUGH_NANOS;
+    }
+
+    /** The head begins a wait for its object's state, which is on disk. */
+    public final void countReadWait() {
+        awaitsRead = true;
     }
 
     /** The head begins a wait for a save of its own writes. Returns when this stretch's first wait for a save began. */

@@ -50,6 +50,7 @@ final class Landings {
         lives = parts.lives();
         this.blocks = blocks;
         this.resumptions = resumptions;
+        lastProgressNanos = local.loop.nanoTime(); // the clock may be negative, so 0 could lie ahead
     }
 
     /**

@@ -101,3 +101,18 @@ Neither was changed, since no part of either is worth 1% of a plan. One profile 
 
 The controllers take 0.12 to 0.15 cores in about 700 switches a second, of 200 µs each. Half is their two loops, and half Ratis with gRPC. Fewer wake-ups would lengthen a failover.
 Of a controller's 175 MB, 75 are the class cache and the JVM, which the three share, and 22 its heap.
+
+## Through a kill
+
+The full `peak`, with default settings. The first four rows ran alone on a quiet guest, and the others on a busy one. Bold is held. Each build also has other work on the call path.
+
+| build | cores | p50, ms | p99 | CPU, µs a plan |
+| --- | --- | --- | --- | --- |
+| ab388a69, unbound, for 30 s | 6 | 39, 56, 72 | 98, 172, 259 | 704, 676, 710 |
+| edd26101, bound, for 30 s; the host starved the second | 6 | 22, 51, 23 | **49.7**, 238, **48** | 568, 696, 564 |
+| 101b203e, with shorter gaps | 6 | 21, 17, 17 | 52, **39**, **38** | 656, 626, 616 |
+| the same | 5 | 32, 24, 25 | 89, 61, 58 | 581, 578, 569 |
+| 3c926abf, which leaves a stranger's core | 6 | 25, 18 | 65, **44** | 627, 587 |
+| the same | 5 | 32 | 91 | 575 |
+
+Only a unit test shows that a leader leaves a stranger's core. In a real cluster, leaders also left theirs while the compilers filled the cores, and not under the warm load on 6 cores. Whether they do on 5 was not looked at.

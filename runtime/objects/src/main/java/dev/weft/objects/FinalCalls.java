@@ -25,6 +25,16 @@ final class FinalCalls {
     private static final StackWalker WALKER =
             StackWalker.getInstance(Set.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_HIDDEN_FRAMES), 16);
 
+    private static final Set<Class<?>> BOXES = Set.of(
+            Boolean.class,
+            Byte.class,
+            Character.class,
+            Short.class,
+            Integer.class,
+            Long.class,
+            Float.class,
+            Double.class);
+
     /** Marks the stack below the body of an outermost transaction. */
     record Whole<V extends @Nullable Object, X extends Exception>(Action<V, X> body) implements Action<V, X> {
         @Override
@@ -43,22 +53,32 @@ final class FinalCalls {
                 && !target.type.lendsValues(operation, Messages.idOf(request));
     }
 
-    /**
-     * What follows the call that {@link Dispatch} is about to make, in its whole transaction. Only a plain object is sure to be in its
-     * final state once its method's code has done with it.
-     */
+    /** What follows the call that {@link Dispatch} is about to make, in its whole transaction. */
     static Rest restAfter(Threads threads, Operation operation) {
         if (operation.mayGiveParts || !threads.mayCallLast()) {
             return Rest.ANYTHING;
         }
         Frame frame = threads.frame();
         try {
-            return frame == null || Identity.require(frame.body()).isPlain()
+            return frame == null || isSureToReturn(frame)
                     ? WALKER.walk(stack -> restOf(stack.iterator(), operation, frame))
                     : Rest.ANYTHING;
         } catch (TypeNotPresentException | LinkageError _) {
             return Rest.ANYTHING; // a method's descriptor names a class that is missing
         }
+    }
+
+    /**
+     * Whether nothing can change or be refused once the frame's own code has ended. Only a plain object is in its final state by then. A
+     * deleted one is checked for late changes, and a result that is not a number may be too large, or not fit to be copied.
+     */
+    private static boolean isSureToReturn(Frame frame) {
+        Identity identity = Identity.require(frame.body());
+        return identity.isPlain()
+                && identity.deletion() == null
+                && frame.code() instanceof Operation own
+                && own.member() instanceof Method method
+                && (method.getReturnType().isPrimitive() || BOXES.contains(method.getReturnType()));
     }
 
     private static Rest restOf(Iterator<StackFrame> stack, Operation operation, @Nullable Frame frame) {

@@ -1,7 +1,7 @@
 package dev.weft.objects;
 
-import dev.weft.values.bytecode.ClassFiles;
 import dev.weft.values.bytecode.Listing;
+import dev.weft.values.bytecode.LoadedFile;
 import java.lang.StackWalker.StackFrame;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.MethodModel;
@@ -40,7 +40,7 @@ final class FinalSites {
     private static final ClassValue<FinalSites> OF_CLASS = new ClassValue<>() {
         @Override
         protected FinalSites computeValue(Class<?> type) {
-            return new FinalSites(type.isHidden() ? null : ClassFiles.maybeOf(type));
+            return new FinalSites(type);
         }
     };
 
@@ -65,17 +65,25 @@ final class FinalSites {
         }
     }
 
+    private final @Nullable LoadedFile file;
+
+    /** Null unless it is the code that runs. No call is final then. */
     private final @Nullable ClassModel model;
+
     private final Map<Place, LikeCalls> byLine = new ConcurrentHashMap<>();
     private final Map<Place, LikeCalls> byIndex = new ConcurrentHashMap<>();
 
-    private FinalSites(@Nullable ClassModel model) {
-        this.model = model;
+    private FinalSites(Class<?> type) {
+        file = LoadedFile.maybeOf(type);
+        model = file == null ? null : file.maybeRead(type);
     }
 
     /** The method and its callee are each given by name and descriptor. */
     static Rest restOf(StackFrame frame, String method, String callee) {
         FinalSites sites = OF_CLASS.get(frame.getDeclaringClass());
+        if (sites.file == null || sites.file.isReplaced()) {
+            return Rest.ANYTHING;
+        }
         Place place = new Place(method, frame.getByteCodeIndex(), callee);
         LikeCalls calls = sites.byIndex.get(place);
         if (calls == null) {

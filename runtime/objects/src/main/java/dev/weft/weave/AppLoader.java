@@ -2,6 +2,7 @@ package dev.weft.weave;
 
 import dev.weft.claims.Claim;
 import dev.weft.objects.shared.Plainness;
+import dev.weft.values.bytecode.LoadedFile;
 import dev.weft.values.bytecode.Weaving;
 import dev.weft.values.identity.IdentityHashes;
 import dev.weft.values.naming.FormerNames;
@@ -186,6 +187,7 @@ public final class AppLoader extends URLClassLoader implements Weaving.Loader, P
         }
         byte[] bytes = root.read(internal);
         if (weaver != null) {
+            LoadedFile.note(this, internal, bytes);
             bytes = weaver.weave(bytes);
         }
         definePackageOf(name, root);

@@ -4,6 +4,7 @@ import dev.weft.RefusedError;
 import dev.weft.loop.CompleterPatch;
 import dev.weft.loop.SocketPatch;
 import dev.weft.thread.jvm.ClassInits;
+import dev.weft.values.bytecode.LoadedFile;
 import dev.weft.values.bytecode.Weaving;
 import dev.weft.weave.code.Names;
 import dev.weft.weave.hierarchy.Ancestors;
@@ -206,6 +207,7 @@ public final class Transformer implements ClassFileTransformer {
             if (!isWoven(own) || (loader instanceof AppLoader app && app.isDefining(own))) {
                 return null;
             }
+            LoadedFile.note(loader, own, bytes);
             byte[] woven = maybeChanged(loader, own, bytes);
             hashes.expect(loader, Names.dotted(own));
             return woven;

@@ -5,19 +5,25 @@ import static dev.weft.tests.harness.Promises.startMany;
 import static dev.weft.tests.harness.Watch.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.weft.Action;
 import dev.weft.Atomic;
+import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.objects.shared.CurrentThreads;
 import dev.weft.tests.harness.OnCluster;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +52,17 @@ class LastCallsTest {
 
         synchronized boolean wasLast() {
             return wasLast;
+        }
+
+        /** It takes no monitor. */
+        long peek() {
+            return charged;
+        }
+
+        /** The thread begins on this node, so its look comes before the undoing unless that is awaited. */
+        long sumOfLooksAfterUndoings() throws Exception {
+            String key = Weft.keyOf(this);
+            return Weft.start(() -> lookAfterUndoings(Weft.get(Hub.class, key))).join();
         }
 
         List<Long> chargeForAList() {
@@ -105,12 +122,58 @@ class LastCallsTest {
             }
         }
 
+        synchronized void close(Hub hub, boolean writesLate) {
+            Weft.delete(Account.class, Weft.keyOf(this));
+            if (writesLate) {
+                paid++;
+            }
+            hub.charge(1);
+        }
+
+        synchronized String payForAReceipt(Hub hub, int length) {
+            paid++;
+            String receipt = "x".repeat(length);
+            hub.charge(1);
+            return receipt;
+        }
+
         synchronized long paid() {
             return paid;
         }
 
         synchronized long refusals() {
             return refusals;
+        }
+    }
+
+    /** It is plain, and large enough to be saved by patches. */
+    @Shared
+    static class Ledger {
+        private final Map<Integer, List<Long>> pages = new HashMap<>();
+
+        Ledger() {
+            for (int i = 0; i < 5_000; i++) {
+                pages.put(i, new ArrayList<>(List.of(0L)));
+            }
+        }
+
+        synchronized void book(Hub hub, int number, boolean writesFirst, long amount) {
+            List<Long> page = pages.getOrDefault(number, List.of());
+            if (writesFirst) {
+                page.add(1L);
+            }
+            try {
+                hub.charge(amount);
+            } catch (IllegalArgumentException _) {
+                page.add(100L);
+            }
+        }
+
+        synchronized long sum() {
+            return pages.values().stream()
+                    .flatMap(List::stream)
+                    .mapToLong(Long::longValue)
+                    .sum();
         }
     }
 
@@ -131,6 +194,18 @@ class LastCallsTest {
             Weft.atomically(body);
             assertThat(hub.wasLast()).isFalse();
         }
+    }
+
+    private static long lookAfterUndoings(Hub hub) {
+        long sum = 0;
+        for (int i = 0; i < 200; i++) {
+            try {
+                Weft.atomically(() -> hub.charge(-1));
+            } catch (IllegalArgumentException _) {
+                sum += hub.peek();
+            }
+        }
+        return sum;
     }
 
     private static @Nullable Object nothing(Runnable work) {
@@ -242,7 +317,90 @@ class LastCallsTest {
     }
 
     @Test
-    void orElseWhatItsHandlerWritesIsSaved() throws Exception {
+    void andItsThreadThenFindsNoneOfItsWrites() throws Exception {
+        assertThat(fresh(Hub.class).sumOfLooksAfterUndoings()).isZero();
+    }
+
+    @Test
+    void aCallerThatIsRefusedAsItReturnsUndoesAll() throws Exception {
+        Hub hub = fresh(Hub.class);
+        Account account = fresh(Account.class);
+        assertLast(hub, () -> account.payAtomically(hub));
+        long before = hub.charged();
+        Throwable late = catchThrowable(() -> Weft.atomically(() -> {
+            account.close(hub, true);
+            return null;
+        }));
+        assertThat(hub.charged()).isEqualTo(before);
+        assertThat(late).isInstanceOf(RefusedError.class).hasMessageContaining("deleted by its own method");
+        assertThat(account.paid()).isEqualTo(before);
+
+        Weft.atomically(() -> {
+            account.close(hub, false);
+            return null;
+        });
+        assertThat(List.of(account.paid(), hub.charged())).containsExactly(0L, before + 1);
+    }
+
+    @Test
+    void soDoesOneWhoseResultIsTooLarge() throws Exception {
+        Hub hub = fresh(Hub.class);
+        Account account = fresh(Account.class);
+        assertLast(hub, () -> account.payAtomically(hub));
+        long before = hub.charged();
+        Throwable large = catchThrowable(() -> Weft.atomically(() -> account.payForAReceipt(hub, 33 << 20)));
+        assertThat(List.of(account.paid(), hub.charged())).containsExactly(before, before);
+        assertThat(large).isInstanceOf(RefusedError.class);
+    }
+
+    @Test
+    void aLargeCallerSavesWhatItChangesBeforeAndAfterALastCall() throws Exception {
+        Hub hub = fresh(Hub.class);
+        Ledger ledger = fresh(Ledger.class);
+        String key = Weft.keyOf(ledger);
+        assertLast(
+                hub,
+                () -> Weft.atomically(() -> {
+                    ledger.book(hub, 0, false, 1);
+                    return null;
+                }));
+        for (int i = 0; i < 8; i++) {
+            int number = i;
+            Weft.atomically(() -> {
+                ledger.book(hub, number, number % 2 == 0, number % 4 < 2 ? 1 : -1);
+                return null;
+            });
+        }
+        assertThat(ledger.sum()).isEqualTo(404);
+        assertThat(Weft.scan(Ledger.class, stored -> Weft.keyOf(stored).equals(key), Ledger::sum))
+                .as("the stored state")
+                .containsExactly(404L);
+    }
+
+    @Test
+    void aLimitThatEndsTheWaitForTheLastObjectUndoesAll() throws Exception {
+        Hub hub = fresh(Hub.class);
+        Account account = fresh(Account.class);
+        assertLast(hub, () -> account.payAtomically(hub));
+        long before = hub.charged();
+        String id = UUID.randomUUID().toString();
+        Action<@Nullable Object, RuntimeException> payment = () -> Weft.atomically(id, () -> {
+            account.pay(hub, 1);
+            return null;
+        });
+        synchronized (hub) {
+            assertThatThrownBy(() -> Weft.start(() -> Weft.within(Duration.ofMillis(300), payment))
+                            .join())
+                    .hasCauseInstanceOf(TimeoutException.class);
+        }
+        assertThat(List.of(account.paid(), hub.charged())).containsExactly(before, before);
+        payment.run();
+        payment.run();
+        assertThat(List.of(account.paid(), hub.charged())).containsExactly(before + 1, before + 1);
+    }
+
+    @Test
+    void aHandlerThatCatchesWhatTheLastCallThrowsHasItsWritesSaved() throws Exception {
         Hub hub = fresh(Hub.class);
         Account account = fresh(Account.class);
         assertLast(hub, () -> account.payAtomically(hub));

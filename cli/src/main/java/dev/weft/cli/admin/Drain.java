@@ -137,7 +137,7 @@ final class Drain {
     }
 
     private boolean isBusy(MemberInfo member) throws InterruptedException {
-        return Tool.retrying(() -> tool.threads().isBusy(member.incarnation()));
+        return tool.asking(threads -> threads.isBusy(member.incarnation()));
     }
 
     static void sayDeadlineHasPassed(String name) {

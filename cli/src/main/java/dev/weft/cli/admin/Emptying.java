@@ -126,7 +126,7 @@ final class Emptying {
     }
 
     private boolean isBusy(Node node, boolean isLate) throws InterruptedException {
-        DrainReport report = Tool.retrying(() -> tool.threads().drainReportOf(node.incarnation()));
+        DrainReport report = tool.asking(threads -> threads.drainReportOf(node.incarnation()));
         for (DrainReport.Staying some : report.staying()) {
             if (said.add(node.name() + " " + some.why())) {
                 Console.say(Console.plain(describe(node, some)));
@@ -138,7 +138,7 @@ final class Emptying {
         if (said.add(node.name())) {
             Drain.sayDeadlineHasPassed(node.name());
         }
-        return Tool.retrying(() -> tool.threads().failThreadsOn(node.incarnation()));
+        return tool.asking(threads -> threads.failThreadsOn(node.incarnation()));
     }
 
     private static String describe(Node node, DrainReport.Staying some) {

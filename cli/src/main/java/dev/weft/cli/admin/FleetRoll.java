@@ -325,7 +325,7 @@ final class FleetRoll {
             }
         }
         for (Node node : nodes) {
-            var _ = Tool.retrying(() -> tool.threads().drainReportOf(node.incarnation())); // it ends with an eviction
+            var _ = tool.asking(threads -> threads.drainReportOf(node.incarnation())); // it ends with an eviction
         }
         Layout now = admin.view(Tool.ANSWER_LIMIT).shards();
         return nodes.stream()

@@ -10,6 +10,7 @@ import dev.weft.local.UserError;
 import dev.weft.loop.JvmExit;
 import dev.weft.member.Member;
 import dev.weft.member.MemberOptions;
+import dev.weft.membership.client.Admin;
 import dev.weft.model.Address;
 import dev.weft.thread.ObjectViews;
 import dev.weft.thread.SavedStates;
@@ -27,6 +28,7 @@ final class Tool implements AutoCloseable {
     private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
     private static final int TRIES = 30;
 
+    private final ClusterConfig config;
     private final Member member;
 
     /** Work that a failure in the cluster may break off, and that can start again. */
@@ -34,7 +36,8 @@ final class Tool implements AutoCloseable {
         T run() throws E;
     }
 
-    private Tool(Member member) {
+    private Tool(ClusterConfig config, Member member) {
+        this.config = config;
         this.member = member;
     }
 
@@ -50,7 +53,7 @@ final class Tool implements AutoCloseable {
         JvmExit.add(member::close);
         return Serving.start(name, () -> {
             member.awaitJoined(JOIN_LIMIT);
-            return new Tool(member);
+            return new Tool(config, member);
         });
     }
 
@@ -64,6 +67,20 @@ final class Tool implements AutoCloseable {
 
     <T> T viewing(Function<ObjectViews, T> look) throws InterruptedException {
         return looking(() -> look.apply(new ObjectViews(threads())));
+    }
+
+    /** As {@link #retrying}, for a question to a member. It gives up once the controllers are silent too. */
+    <T> T asking(Function<ThreadRuntime, T> question) throws InterruptedException {
+        return retrying(() -> {
+            try {
+                return question.apply(threads());
+            } catch (ThreadFailedError e) {
+                try (Admin admin = Admin.connect(config)) {
+                    var _ = admin.view(ANSWER_LIMIT);
+                }
+                throw e;
+            }
+        });
     }
 
     /** As {@link #retrying}, for a use of {@link ObjectViews}. */

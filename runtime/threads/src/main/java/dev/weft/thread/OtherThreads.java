@@ -291,10 +291,23 @@ final class OtherThreads {
 
     DrainReport drainReportOf(long member, boolean fails) {
         awaitViewOf(new ThreadId(member, 0));
-        return DrainReport.read(awaitAnswer(
-                        current.awaitThreadParts(here -> here.joins().askBusy(member, fails))
-                                .reply())
-                .payload());
+        CompletableFuture<Reply> answer = current.awaitThreadParts(here -> {
+            CompletableFuture<Reply> reply = here.joins().askBusy(member, fails).reply();
+            failOnceCutOff(here, reply);
+            return reply;
+        });
+        return DrainReport.read(awaitAnswer(answer).payload());
+    }
+
+    /** An eviction stands in for a member's answer, but none comes while the controllers are gone. Under the lock. */
+    private void failOnceCutOff(ThreadParts here, CompletableFuture<Reply> reply) {
+        loop.schedule(Limits.FAULT_TIMEOUT_NANOS, () -> {
+            if (!here.local().membership.leased()) {
+                reply.completeExceptionally(new ThreadFailedError("the cluster cannot be reached"));
+            } else if (!reply.isDone()) {
+                failOnceCutOff(here, reply);
+            }
+        });
     }
 
     /** A dead thread has no effect on others, and a live one lets nothing unsaved escape to them. */

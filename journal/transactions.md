@@ -148,4 +148,17 @@ The last two rows also differ in how warm the nodes were.
 - **What is left.** With no last call, the body may see the hub's state, so it waits for the last holder's save. Only speculation would spare that, and it breaks rule 4. A test of the result, as in `if (!hub.take()) throw …`, could still be decided by the callee.
 - **At 4,000 nodes** nothing is added for each member or shard. A commit under contention sends one more message to each of its own members. A guessed shard takes the decisions only of transactions that mostly use it anyway.
 
-The simulation catches five mutants of these rules, each at its first seeds. **It missed two more in short runs, which are not kept:** an object that is committed early without following the decision, and a thread that does not await its undoing.
+The simulation catches seven mutants of these rules. It missed two of them at first, and each needed a script of its own:
+
+- **A thread that does not await its undoing** shows only if it began on the object's node. `Bank` now declines a single call and looks at once.
+- **An object that is committed early without following the decision** was saved by the rescue, since its node remembers every record that it receives. It shows only if the decider reaches that one node alone, and both then die.
+
+### What a review of last calls found
+
+| what went wrong | why | now |
+| --- | --- | --- |
+| **Half a transfer was committed** after a rebuild under the running program | The class file was read at the first transaction, and was no longer the code that ran | The weaver notes a checksum of each class that it is given (`LoadedFile`). With any other file no call is last |
+| A method that deleted its object, changed it and then made a last call was committed, and its thread failed | The refusal comes as the method returns, which was after the commit | A deleted object makes no last call |
+| The same with a result of over 32 MB | The same | Only a method that gives nothing or a number makes one. The innermost may still give any immutable value |
+
+Code that an agent after Weft's adds is not seen. If that throws, or uses a shared object after the last call, the transaction has committed without it and the thread fails.

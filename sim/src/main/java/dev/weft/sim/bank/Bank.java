@@ -147,11 +147,12 @@ public final class Bank {
     }
 
     private void startAny() {
-        switch (timeline.random.nextInt(10)) {
+        switch (timeline.random.nextInt(11)) {
             case 0 -> audit(busy(ACCOUNTS.size()));
             case 1 -> auditUnderMonitors();
             case 2, 3 -> note();
             case 4 -> cancelInQueue();
+            case 5 -> declineAndLook();
             default -> transfer();
         }
         look(timeline.any(ACCOUNTS));
@@ -338,6 +339,26 @@ public final class Bank {
         } catch (Declined _) {
             // The transaction goes on.
         }
+    }
+
+    /** On the account's own node, the look would come before the undoing if that were not awaited. */
+    private void declineAndLook() {
+        Ref ref = timeline.any(ACCOUNTS);
+        Transfer transfer = books.add(List.of(ref));
+        start(transfer + " in vain", () -> books.undone(transfer), stack -> {
+            try {
+                stack.threads.atomically(() -> call(stack, ref, true, (_, frame, account) -> {
+                    FrameReports.assigning(frame, Account.BOOKINGS);
+                    account.transfers.add(transfer.number());
+                    throw new Declined();
+                }));
+            } catch (Declined _) {
+                books.undone(transfer);
+            }
+            books.require(
+                    !call(stack, ref, (_, _, _) -> {}).transfers.contains(transfer.number()),
+                    transfer + " still shows after its undoing");
+        });
     }
 
     /** A write without the monitor, which must stay however the transactions around it end. */

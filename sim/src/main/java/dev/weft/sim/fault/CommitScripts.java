@@ -27,6 +27,8 @@ public final class CommitScripts {
 
     public void faultsMeetCommits() {
         workload.stop();
+        // A decision can then be lost, though an owner has heard of it.
+        strikes.cutShortAt(TransactionMessages.Decided.class::isInstance);
         strikes.strikeFor(SECONDS * SECOND);
         for (int second = 0; second < SECONDS; second += 2) {
             faults.after(second * SECOND, () -> workload.burst(SECOND / 50));

@@ -30,6 +30,7 @@ final class MessageFaults {
     /** Where each thread has run. */
     private final Map<ThreadId, List<ThreadSegment>> segments = new HashMap<>();
 
+    private Predicate<Writable> isLastWord = _ -> false;
     private long calmUntil;
 
     /** Each message that it is aimed at must begin with its thread. */
@@ -52,6 +53,11 @@ final class MessageFaults {
         faults.after(nanos, () -> calmUntil = Long.MAX_VALUE);
     }
 
+    /** Such a message is often the last that its sender gets out, and only to that receiver. */
+    void cutShortAt(Predicate<Writable> messages) {
+        isLastWord = messages;
+    }
+
     /** The segment is one that may give its thread up. */
     void met(ThreadSegment segment) {
         segments.computeIfAbsent(segment.id, _ -> new ArrayList<>()).add(segment);
@@ -59,7 +65,10 @@ final class MessageFaults {
 
     private void watch(Stack sender) {
         sender.links.onSend((to, message) -> {
-            if (isAimedAt.test(message) && timeline.now() > calmUntil && timeline.chance(0.04)) {
+            if (isLastWord.test(message) && timeline.now() > calmUntil && timeline.chance(0.3)) {
+                calmUntil = timeline.now() + 5 * SECOND;
+                cutShort(sender.process.host, hostOf(to));
+            } else if (isAimedAt.test(message) && timeline.now() > calmUntil && timeline.chance(0.04)) {
                 calmUntil = timeline.now() + timeline.any(List.of(0L, 5 * SECOND, 5 * SECOND));
                 timeline.trace(() -> "a fault meets " + message);
                 ThreadId thread = threadOf(message);
@@ -69,6 +78,18 @@ final class MessageFaults {
                         () -> strike(sender.process.host, receiver, thread));
             }
         });
+    }
+
+    /** The receiver may die too, once it has had time to save what follows from the message. */
+    private void cutShort(Host sender, Host receiver) {
+        faults.strike(
+                Fault.LINK,
+                List.of(sender),
+                20 * MILLI,
+                () -> cluster.wires.cut((from, to) -> from == sender && to != sender && to != receiver));
+        List<Host> victims = sender == receiver || timeline.chance(0.3) ? List.of(sender) : List.of(sender, receiver);
+        faults.after(
+                10 * MILLI, () -> faults.strike(Fault.KILL, victims, 5 * SECOND, () -> Faults.kill(victims, () -> {})));
     }
 
     private static ThreadId threadOf(Writable message) {

@@ -55,6 +55,9 @@ Runs in turn on that guest differed by more than the gain. So a temporary switch
 **That is 3 to 5% of the nodes' CPU, for about 1,000 lines.** Two earlier pairs of runs in turn had it worse: 793 µs a plan for 725 with a kill, and 555 for 512 in `plan`.
 The first of them also had 7 late interrupts while warming up, for none. The rehearsal then warmed only the ordinary path, and now makes attempts.
 
+After that, `peak` ran twice each way at 3,850 plans a second, on the same busy guest. It took 650 and 676 µs a plan with `weft.attachThreads=never`, and 706 and 736 with `always`.
+That 8% is the worth of all attempts together. No run had a violation, and none held.
+
 ## Wrong guesses
 
 - **A stretch was to be much shorter as an attempt.** One that stays makes all that a thread would, and also loads a second body and encodes its hold. It saves only the thread, and the second path's lines.

@@ -182,8 +182,54 @@ class RestingFramesTest {
             return last.await(0) ? 1 : 0;
         }
 
+        void callBackAndAwait(Rack caller) throws InterruptedException {
+            caller.calledBack();
+            var _ = await(0);
+        }
+
         String node() {
             return Weft.nodeName();
+        }
+    }
+
+    /** Its hold changes a list of objects, and is then called back. */
+    @Shared
+    static class Rack {
+        private List<int[]> crates = new ArrayList<>(List.of(new int[1]));
+        private int waiters;
+        private boolean isOpen;
+        private boolean wasAttempted;
+
+        synchronized int stackAndAwait(Desk far) throws InterruptedException {
+            crates.add(new int[1]);
+            far.callBackAndAwait(this);
+            crates = new ArrayList<>(crates.subList(0, 1));
+            return crates.size();
+        }
+
+        synchronized void calledBack() {
+            wasAttempted = isAttempt();
+        }
+
+        boolean wasAttempted() {
+            return wasAttempted;
+        }
+
+        synchronized int awaitOpening() throws InterruptedException {
+            waiters++;
+            while (!isOpen) {
+                wait();
+            }
+            return crates.size();
+        }
+
+        synchronized int waiters() {
+            return waiters;
+        }
+
+        synchronized void open() {
+            isOpen = true;
+            notifyAll();
         }
     }
 
@@ -322,6 +368,29 @@ class RestingFramesTest {
         });
 
         assertThat(desk().total()).isEqualTo(calls);
+    }
+
+    @Test
+    void aWaiterOutlivesAnUndoneHoldThatWasCalledBack() throws Exception {
+        Rack rack = Weft.get(Rack.class, key);
+        LogicalThread<Integer> waiter = Weft.start(rack::awaitOpening);
+        while (rack.waiters() == 0) {
+            Thread.sleep(1);
+        }
+        Desk far = desk();
+        untilAttempted(() -> {
+            LogicalThread<Integer> holder = waitingAt(far, () -> rack.stackAndAwait(far));
+            if (!rack.wasAttempted()) {
+                far.ring();
+                holder.join();
+                return false;
+            }
+            Faults.weft("kill " + holder.id());
+            return true;
+        });
+
+        rack.open();
+        assertThat(waiter.join()).isEqualTo(1);
     }
 
     @Test

@@ -21,6 +21,9 @@ final class StaleFrames {
     }
 
     private static boolean mayHold(Frame frame, Replaced replaced) {
+        if (frame.hasNothingOfTheState()) {
+            return false;
+        }
         List<Object> values = frame.valuesInHand();
         if (values == null || (replaced.unmarked() && frame.hasUsedState())) {
             return mayHoldByMarks(frame, replaced);

@@ -12,6 +12,17 @@ The probes are in [a patch](../attempts/brief-visit-probes.patch).
   could hold a string, and the attempt's body has a new copy of it. Woven code now marks each use of a field that holds an immutable object, and a frame with objects in hand counts as apart only without such marks. See `RestingFramesTest`.
 - **A static initialiser in an attempt went on after a save that had failed or timed out,** and could have shown the outside that a call came whose cause was lost. It now waits until the records are saved, or its member is expelled.
   This was found by reading, and no test forces it.
+- **`array[i] = other.call()` lost its write,** in 97 of 100 calls and with no fault. A field's array of numbers that was only stored into left no mark of a part in hand. But it is an operand during the call,
+  so it counted as apart, and the trial stored into a copy. `FieldSites` now marks it if a call comes between the read and the store. `RandomMethodsTest` finds this too.
+  Its first classes had nine fields and found nothing. They were probably over the 512 bytes that a trial allows, and now have three.
+- **A variable's identity hash code changed across a call,** in 99 of 100 calls. Its copy now gets the original's.
+- **A waiter failed when another thread's hold was undone,** though it had only numbers in hand. An attempt in a hold loads its body from the unsaved state, so the objects of the last save are no longer known.
+  `StaleFrames` now spares each unwound frame whose variables are apart. See `RestingFramesTest`.
+
+## Open: a reader beside such a hold
+
+A call without the monitor may enter after such an attempt, and call on with objects in its variables. If the hold is then undone, it can fail though those objects have not changed. With threads it would go on.
+This was found by reading, and no test forces it. A cure would carry the last save's `ObjectTable` over to the new body.
 
 ## Open: one stall after a restart, cause unknown
 

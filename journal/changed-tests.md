@@ -8,7 +8,6 @@ A changed fault test or judge must be as strict as before. A model that wrote no
 | --- | --- |
 | `TableTest` | No misfitting change meets a large value, and the test of allocation covers `edit` but not `write` |
 | `StoredValueTest`, deleted | Nothing checks directly that the trailer survives an edit |
-| `drain` and `roll` in `weft check` | A drain that fails is only printed. The roll then restarts nothing, and the check passes |
 | `FixtureWriter` | It writes no submission, no state with patches and no transaction's ID. Add them before the fixtures of 0.7.0 are made. No test pins the bytes of a submission's head |
 
 Ten tests pin their frames with `Staying.here()`, and have no verdict. [Eight rules of edits](edits.md#what-is-left) have no mutant, since the simulation missed theirs.
@@ -39,10 +38,22 @@ Ten tests pin their frames with `Staying.here()`, and have no verdict. [Eight ru
 - `HeadBytesTest`, `TableTest`, `HandOversTest`, `JdkNamesTest`, `ArchitectureTest`, `LoneNode` and `next-level.patch` only follow the code.
 - Every mutant applies. Seven were redone, and take out the same rules. Six of those were run, and each was caught within 8 seeds. The run of `no-outer-frames` was stopped twice within about a minute, before it had an answer.
 
-## Slow machines
+## From ab388a69 to 2423aff5
 
-- `straggler_goes_on` required an eviction within 5 s. A node that is marked slow can now hand all its shards over first, which fails no thread, and did so in 1 seed of 30. The scenario takes either, and nothing else.
-- `WebPageAccuracyTest` has more threads, so two of its tests wait for other signs that the page has drawn them.
+A third model, which wrote none of them, read these. It did not read the simulation's `FakeAttempts`, `FakeTails`, `Interpreter`, `LongHolders` and `HoldScripts`, nor the five redone mutants of attempts.
+
+| test or judge | verdict |
+| --- | --- |
+| `OpenShardsLackNoRecord` | It was weaker. An unreadable value whose version matched no record passed as the value of the last opening. It must now have that opening's version. None of the first 500 random seeds gets there |
+| `StayingTest` | It had swapped the plain deletion for one under the monitor, and now has both. It has lost its mark of a known bug, and requires the error |
+| `straggler_goes_on` | Weaker by design. It required an eviction within 5 s, and now also takes a node that leads no shard by then, which happened in 1 seed of 30. Both have the same limit, and a later eviction still fails |
+| `RoomTest`, `FullMemoryTest`, `FullMemoryCallsTest`, `AddedFieldsInFullMemoryTest`, `SubmissionsInFullMemoryTest` | Their assertions are the same. But with cooling off they no longer test the default, so no test has calls by HTTP, added fields or submissions meet a node whose memory fills while it cools |
+| `BriefVisitsTest` | A call that calls on may now be attempted, so that is no longer refused. Both counts are still exact |
+| `HeapRoomTest` | It follows a new rule, and a test of 100 cycles has replaced that of late looks |
+| `WebPageAccuracyTest` | As strict. It has more threads, so two tests wait for other signs that the page has drawn them |
+| `drain` and `roll` in `weft check` | Stricter. A drain that fails ends the check. One that the rules refuse is still only printed |
+| `PlacerTest`, `FleetRollTest`, `RandomFaultsTest`, the judge of `weft check` | They check more |
+| `RivalDrainsTest`, `PassingHeadsTest`, `KeptAttemptsTest`, `MakersInToolsTest`, `ArchitectureTest` | They only follow the code. `HeldUpTest` has not changed |
 
 ## Formats
 

@@ -31,6 +31,16 @@ What the model (`Fleet`) and the real runs changed:
 - **Letting a stalling node hand over without the balancer's pace** took the place of its eviction in every seed of `straggler_goes_on`. That was taken out again, since a real hand-over needs several of its moments of running. Only a marked node skips the pace.
 
 The ring gives a machine's nodes different partners only from 64 machines on. Two machines that are lost at once then stop some shard four times as often, and a quarter as many. The gain is modelled only: with 40% more load, a p99 of 370 ms for 1,290.
+Of 100 machines, one shares shards with 16 others in place of 4. Only a first placement uses the ring, and a log of 0.6.0 keeps the old order.
+
+## What a review has found
+
+`PlacerStormTest` mixes kills, drains, stops and verdicts while moves are under way. It found two faults of `Homes`, which are mended:
+
+- **A home that was noted in an outage could have two copies on one machine.** The shard rightly never went back, but its nodes were owed those copies for ever, and so got too few others. Six nodes ended up to 8 copies apart. Such a home is now forgotten.
+- **With a zone away, a copy that went home could land on the machine of another.** Only zones were counted.
+
+Of 900 storms, two still end with copies 2 apart, and no home left: seed 63 of 6 nodes on 2 machines, and seed 74 of 8 on 4. Nobody has looked why.
 
 ## Measured
 

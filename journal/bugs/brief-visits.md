@@ -24,10 +24,10 @@ The probes are in [a patch](../attempts/brief-visit-probes.patch).
 A call without the monitor may enter after such an attempt, and call on with objects in its variables. If the hold is then undone, it can fail though those objects have not changed. With threads it would go on.
 This was found by reading, and no test forces it. A cure would carry the last save's `ObjectTable` over to the new body.
 
-## Open: one stall after a restart, cause unknown
+## A stall after a restart, probably of the probe's own making
 
-The mixed probe has eight callers on 40 objects, with waits, transactions, tails and states of up to 40 KB. It kills and restarts two nodes in turn. Of seven runs, six ended with every count right.
-The first, on 1e874aa7 and a loaded machine, got no further in the 160 s after the second node had joined again. No log had a warning, and no dump was taken.
+The mixed probe has eight callers on 40 objects, and kills and restarts the nodes in turn. Twice in about 200 restarts `Faults.awaitBalance` did not return until the callers had stopped. No log had a warning.
 
-The probe's wait for its callers has a limit of 40 s. So it was probably in `Faults.awaitBalance`, which would mean that the cluster did not become ready or balanced. Attempts may have no part in it.
-The patch now makes 24 restarts in a row, and has not been run in that form. If it stalls, look at `weft status` and `weft threads`.
+That wait wants the primaries even within one. But half of the probe's calls go to three objects, and a node beside a [hot shard](../../docs/internals/replication.md#placement) is meant to lead fewer.
+`PlacerTest.aNodeThatReturnsBesideAHotShardIsEvenOnlyOnceThatHasCooled` shows that state with 3 nodes and 32 shards. A node that is marked slow or behind would look the same.
+Neither stall left its map, so this is not proved. Do not await balance under a skewed load.

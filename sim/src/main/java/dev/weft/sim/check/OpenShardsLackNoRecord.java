@@ -27,6 +27,7 @@ public final class OpenShardsLackNoRecord implements Ledger.Listener {
     /** A key's value when its shard last opened, and its records since. */
     private static final class Key {
         byte @Nullable [] opened;
+        long openedVersion;
         final ArrayDeque<Entry> records = new ArrayDeque<>();
     }
 
@@ -93,12 +94,13 @@ public final class OpenShardsLackNoRecord implements Ledger.Listener {
                         "P5", primary + " opens " + ref + " with a value that no write since the last opening gave it");
             }
             key.opened = value;
+            key.openedVersion = shards.version(shard, ref);
             key.records.clear();
         });
     }
 
     /** A cold value on a damaged disk has yet to be mended, and then only its version tells which it is. */
-    private static byte @Nullable [] valueOf(Shards shards, int shard, Ref ref, Key key) {
+    private byte @Nullable [] valueOf(Shards shards, int shard, Ref ref, Key key) {
         try {
             return shards.read(shard, ref);
         } catch (UncheckedIOException e) {
@@ -106,6 +108,10 @@ public final class OpenShardsLackNoRecord implements Ledger.Listener {
                 if (record.stamp == shards.version(shard, ref)) {
                     return record.value;
                 }
+            }
+            if (key.openedVersion != shards.version(shard, ref)) {
+                timeline.fail(
+                        "P5", ref + " opens unreadable, in a version that no write since the last opening gave it");
             }
             return key.opened;
         }

@@ -18,6 +18,7 @@ import dev.weft.tests.lifecycle.MovingTest.Gate;
 import dev.weft.tests.lifecycle.MovingTest.Hub;
 import dev.weft.tests.lifecycle.MovingTest.Placed;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -98,17 +99,31 @@ class StayingTest {
 
     @Test
     void aCallThatHasMovedLeavesAnObjectAloneThatWasMadeAnew() throws Exception {
+        makeAnewBesideAMovedCall(hub -> {
+            Weft.delete(Hub.class, Weft.keyOf(hub));
+            return hub.summary();
+        });
+    }
+
+    @Test
+    void andAlsoIfNoDeletionIsEverWritten() throws Exception {
+        makeAnewBesideAMovedCall(hub -> {
+            synchronized (hub) {
+                Weft.delete(Hub.class, Weft.keyOf(hub));
+                return hub.summary();
+            }
+        });
+    }
+
+    /** @param makeAnew returns the new object's summary */
+    private void makeAnewBesideAMovedCall(Function<Hub, String> makeAnew) throws Exception {
         Hub hub = where(Hub.class, true);
         Gate gate = where(Gate.class, false);
         LogicalThread<Integer> visitor = waitingAt(gate, () -> hub.visitAll(List.of(gate), false));
         Faults.weft("drain --deadline 60 " + DRAINED);
         Faults.weft("drain --cancel " + DRAINED);
 
-        String fresh;
-        synchronized (hub) { // so no deletion is ever written
-            Weft.delete(Hub.class, Weft.keyOf(hub));
-            fresh = hub.summary();
-        }
+        String fresh = makeAnew.apply(hub);
         gate.open(1);
 
         assertThat(catchThrowable(visitor::join)).hasCauseInstanceOf(ThreadFailedError.class);

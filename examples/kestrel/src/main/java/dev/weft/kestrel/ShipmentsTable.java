@@ -21,8 +21,9 @@ public final class ShipmentsTable {
             CREATE TABLE shipments (key text PRIMARY KEY, visits bigint NOT NULL);
             CREATE TABLE shipments_cursor AS SELECT NULL::text AS cursor""";
 
-    /** The lock makes a second reader wait until the first has gone. */
-    private static final String READ_CURSOR = "SELECT cursor FROM shipments_cursor, pg_advisory_lock(1)";
+    /** The lock makes a second reader wait until the first has gone. Without FOR UPDATE, it would get the cursor from before its wait. */
+    private static final String READ_CURSOR =
+            "SELECT cursor FROM shipments_cursor c, pg_advisory_lock(1) FOR UPDATE OF c";
 
     /** One statement moves the cursor, and applies each key's last change. A deletion has no value. */
     private static final String APPLY = """

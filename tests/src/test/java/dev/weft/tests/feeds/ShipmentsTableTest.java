@@ -70,9 +70,30 @@ class ShipmentsTableTest {
                 write(writer, 0, 50);
             }
             write(writer, 250, 450);
+            takeOverFromAnotherReader(cluster, postgres);
+        }
+    }
+
+    /** The test plays the other, which has the lock and commits its first cursor only while this one waits. */
+    private void takeOverFromAnotherReader(TestCluster cluster, Postgres postgres) throws Exception {
+        try (Connection db = DriverManager.getConnection(postgres.url());
+                Statement sql = db.createStatement()) {
+            sql.execute("SELECT pg_advisory_lock(1)");
+            sql.execute("CREATE TABLE last AS TABLE shipments_cursor; UPDATE shipments_cursor SET cursor = NULL");
             try (Command reader = startReader(cluster, postgres)) {
+                for (long start = System.nanoTime(); !isLockAwaited(sql); Thread.sleep(100)) {
+                    assertThat(since(start)).as(reader.output()).isLessThan(Command.PATIENCE);
+                }
+                sql.execute("UPDATE shipments_cursor SET cursor = (TABLE last)");
+                sql.execute("SELECT pg_advisory_unlock(1)");
                 awaitInStep(postgres, reader);
             }
+        }
+    }
+
+    private static boolean isLockAwaited(Statement sql) throws SQLException {
+        try (ResultSet row = sql.executeQuery("SELECT 1 FROM pg_locks WHERE locktype = 'advisory' AND NOT granted")) {
+            return row.next();
         }
     }
 

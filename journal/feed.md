@@ -62,3 +62,13 @@ A cell says why the rule holds, and names its test. A dash means that the event 
 | a cursor that is resumed at each point | Passes are cut at many places while keys change and go: `FeedTest`, `TableTest` | A state is read when it is asked for: `FeedFaultsTest` | – | Each cut or changed text is refused: `FeedCursorTest` | – |
 
 Rule 8, the two tools, is in `FeedToolsTest`.
+
+## What a review found
+
+| bug | cause | cure | test |
+| --- | --- | --- | --- |
+| A cursor of a cluster whose data folders were all emptied was taken, once the new stamps had passed it. It missed changes and deletions | The ID is in the configuration, and stamps begin again | The cursor has the time at which the first shard was first followed. One for each shard would double its length. So other shards' changes can come before the refusal | `EmptiedClusterFeedTest` |
+| A reader never got past a shard whose search found nothing within a page's 100 ms | Such a page gave back the position that it was asked with | It keeps its place, and waits for the save as any pass does | `ShardReaderTest` |
+| The example's second reader began from the cursor of before its wait for the lock. If that was null, it missed deletions | PostgreSQL takes the snapshot before the lock | `FOR UPDATE` | `ShipmentsTableTest` |
+
+Two more [silent stalls](bugs/feed-stalls-silently.md) were seen by reading only.

@@ -54,11 +54,19 @@ final class DeletionLog {
         long hour = hourNow();
         Followed known = followed().byType.get(type);
         if (known == null || known.readHour() < hour) {
+            if (followed().firstMillis == 0) {
+                followed().firstMillis = Math.max(1, site.timeOfDayMillis());
+            }
             known = new Followed(known == null ? replica.stamp() + 1 : known.keptAfter(), hour);
             followed().byType.put(type, known);
             storeFollowed();
         }
         return known.keptAfter();
+    }
+
+    /** See {@link Shards#firstFollowed}. */
+    long firstFollowed() {
+        return followed().firstMillis;
     }
 
     /** See {@link Shards#lastDeletion}. */

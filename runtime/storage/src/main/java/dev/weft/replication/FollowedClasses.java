@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The classes that a feed has lately read in one shard. Only their deletions are noted, since no cursor of another class can be in use.
  *
  * <pre>
- * stored = version:u8(1) oldestHour (class keptAfter readHour)* 0:i32
+ * stored = version:u8(1) oldestHour firstMillis (class keptAfter readHour)* 0:i32
  * </pre>
  */
 final class FollowedClasses {
@@ -27,9 +27,13 @@ final class FollowedClasses {
     /** No block of {@link DeletedKeys} is older. It is {@link Long#MAX_VALUE} if there is none. */
     long oldestHour = Long.MAX_VALUE;
 
+    /** See {@link Shards#firstFollowed}. It never changes once it is set. */
+    long firstMillis;
+
     FollowedClasses(@Nullable In stored) {
         if (stored != null) {
             oldestHour = DeletedKeys.afterVersion(stored).varint();
+            firstMillis = stored.varint();
             while (stored.remaining() > Integer.BYTES) {
                 byType.put(stored.string(), new Followed(stored.varint(), stored.varint()));
             }
@@ -37,7 +41,7 @@ final class FollowedClasses {
     }
 
     byte[] toBytes() {
-        Out out = new Out().u8(DeletedKeys.VERSION).varint(oldestHour);
+        Out out = new Out().u8(DeletedKeys.VERSION).varint(oldestHour).varint(firstMillis);
         byType.forEach((type, each) -> out.string(type).varint(each.keptAfter).varint(each.readHour));
         return out.i32(0).toBytes();
     }

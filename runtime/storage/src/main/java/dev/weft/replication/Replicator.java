@@ -247,6 +247,11 @@ public final class Replicator implements Shards {
     }
 
     @Override
+    public long firstFollowed(int shard) {
+        return serving(shard).service.deletions.firstFollowed();
+    }
+
+    @Override
     public long lastDeletion(int shard, String type) {
         return serving(shard).service.deletions.lastNote(type);
     }

@@ -165,6 +165,14 @@ public interface Shards {
      */
     long follow(int shard, String type);
 
+    /**
+     * The time of day at which a feed first read the shard, or 0 if that is unknown. It is only compared for equality. A cluster that begins
+     * anew on empty disks has the same ID and the same stamps, so nothing else tells its cursors from the earlier ones.
+     */
+    default long firstFollowed(int shard) {
+        return 0;
+    }
+
     /** No note of a deletion of that class has a higher stamp. */
     default long lastDeletion(int shard, String type) {
         return written(shard);

@@ -219,6 +219,11 @@ public final class WatchedShards implements Shards {
     }
 
     @Override
+    public long firstFollowed(int shard) {
+        return shards.firstFollowed(shard);
+    }
+
+    @Override
     public long size(int shard) {
         return shards.size(shard);
     }

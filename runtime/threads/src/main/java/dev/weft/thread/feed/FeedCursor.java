@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * A reader's {@link Position} in each shard, and its text. It never changes. Users store the text, so its form is a stored format.
  *
  * <pre>
- * text     = "w1" base64url(cluster:i64 class:i64 restoreStep shards position* crc32c:i32)
+ * text     = "w1" base64url(cluster:i64 class:i64 restoreStep shards position* origin? crc32c:i32)
  * position = index*8+flags term? hour? (stamp hour place)?     the flags say what follows; a missing term or hour is the last shard's
  * </pre>
  */
@@ -92,6 +92,9 @@ final class FeedCursor {
             write(position, last, out);
             last = position.since();
         }
+        if (in(0).origin() != 0) {
+            out.varint(in(0).origin());
+        }
         out.i32(checksum(out.array(), out.size()));
         return FORMAT + Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
     }
@@ -128,6 +131,9 @@ final class FeedCursor {
         Position[] positions = new Position[shards];
         for (int shard = 0; shard < shards; shard++) {
             positions[shard] = read(in, shard == 0 ? Moment.NONE : positions[shard - 1].since());
+        }
+        if (shards > 0 && in.remaining() > 0) {
+            positions[0] = positions[0].withOrigin(in.varint());
         }
         require(in.remaining() == 0);
         return new FeedCursor(cluster, type, restoreStep, positions);

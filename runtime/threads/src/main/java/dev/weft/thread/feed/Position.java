@@ -11,8 +11,9 @@ import dev.weft.wire.Out;
  * @param since all that was written up to here has been shown, or a later state has. It is {@link Moment#NONE} in the first pass
  * @param pass when the unfinished pass began, or {@link Moment#NONE} if there is none
  * @param place where that pass goes on: a {@linkplain Table#place place} among the deletions' blocks, or {@link #STATES} plus one among the objects
+ * @param origin see {@link dev.weft.replication.Shards#firstFollowed}. It is 0 if unknown, and in every shard but the first, to keep cursors short
  */
-record Position(Moment since, Moment pass, long place) {
+record Position(Moment since, Moment pass, long place, long origin) {
     static final Position START = after(Moment.NONE);
 
     static final long STATES = Table.HASHES;
@@ -35,6 +36,14 @@ record Position(Moment since, Moment pass, long place) {
         }
     }
 
+    Position(Moment since, Moment pass, long place) {
+        this(since, pass, place, 0);
+    }
+
+    Position withOrigin(long known) {
+        return new Position(since, pass, place, known);
+    }
+
     static Position after(Moment since) {
         return new Position(since, Moment.NONE, 0);
     }
@@ -49,12 +58,12 @@ record Position(Moment since, Moment pass, long place) {
     }
 
     static Position read(In in) {
-        return new Position(Moment.read(in), Moment.read(in), in.varint());
+        return new Position(Moment.read(in), Moment.read(in), in.varint(), in.varint());
     }
 
     void write(Out out) {
         since.write(out);
         pass.write(out);
-        out.varint(place);
+        out.varint(place).varint(origin);
     }
 }

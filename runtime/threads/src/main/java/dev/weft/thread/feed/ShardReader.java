@@ -52,6 +52,7 @@ final class ShardReader {
 
     private Moment pass = Moment.NONE;
     private long place;
+    private long origin;
     private long savedAtFirst;
     private long mustBeSaved;
     private boolean awaitsDisk;
@@ -92,6 +93,10 @@ final class ShardReader {
         }
         if (!oldest.isNone() && (hour - oldest.hour() > DeletedKeys.KEPT_HOURS || oldest.stamp() < keptAfter)) {
             return "it is over 7 days behind, and deletions are kept no longer";
+        }
+        origin = shard == 0 ? shards.firstFollowed(shard) : 0;
+        if (from.origin() != 0 && from.origin() != origin) {
+            return "the cluster has begun anew on empty disks after it was made";
         }
         term = shards.term(shard);
         savedAtFirst = shards.saved(shard);
@@ -204,19 +209,22 @@ final class ShardReader {
 
     /** It is 0 if nothing need be waited for. */
     long mustBeSaved() {
-        return hasNews ? mustBeSaved : 0;
+        return hasFoundNoNews() ? 0 : mustBeSaved;
+    }
+
+    /** Only a whole pass shows that. One that is cut short must keep its place, or a search that outlasts a page would never end. */
+    private boolean hasFoundNoNews() {
+        return isAtEnd() && !hasNews;
     }
 
     /** The position after all that it has found. */
     Position end() {
-        if (!hasNews) {
-            return isAtEnd() ? Position.after(new Moment(Math.max(since, savedAtFirst), pass.hour())) : from;
-        }
-        return isAtEnd() ? Position.after(pass) : before(place);
+        Moment shown = hasFoundNoNews() ? new Moment(Math.max(since, savedAtFirst), pass.hour()) : pass;
+        return isAtEnd() ? Position.after(shown).withOrigin(origin) : before(place);
     }
 
     /** The position from which what it has found at that place, and after it, is read again. */
     Position before(long next) {
-        return new Position(from.since(), pass, next);
+        return new Position(from.since(), pass, next, origin);
     }
 }

@@ -64,6 +64,7 @@ record MemberEvents(
     void expel(String reason) {
         local.expel(reason);
         fencing.expelled(reason);
+        moves.expelled(reason);
         vouchers.forgetDead();
         interrupts.expelled(reason);
         joins.expelled(reason);

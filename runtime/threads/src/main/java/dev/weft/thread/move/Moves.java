@@ -51,6 +51,11 @@ public final class Moves {
         splicer.viewChanged();
     }
 
+    /** Comes after the expulsion has killed this member's threads. */
+    public void expelled(String reason) {
+        offers.expelled(reason);
+    }
+
     public void register(Operations operations, Inbox inbox) {
         destinations.register(operations);
         edits.register(inbox);

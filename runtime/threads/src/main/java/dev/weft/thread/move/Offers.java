@@ -143,12 +143,21 @@ final class Offers {
     void viewChanged() {
         for (Open offer : List.copyOf(open.values())) {
             if (local.isGone(offer.move.target())) {
-                open.remove(offer.edit.segment.id);
-                residents.discard(offer.resident, local.view().describeGone(offer.move.target()));
-                fencing.targetAnswered(offer.edit.segment);
-                offer.stays.accept("");
-                edits.cancel(offer.edit);
+                giveUp(offer, local.view().describeGone(offer.move.target()));
             }
         }
+    }
+
+    /** No answer reaches an expelled member, and the dead threads in its packed objects would wait for one for ever. */
+    void expelled(String reason) {
+        List.copyOf(open.values()).forEach(offer -> giveUp(offer, reason));
+    }
+
+    private void giveUp(Open offer, String reason) {
+        open.remove(offer.edit.segment.id);
+        residents.discard(offer.resident, reason);
+        fencing.targetAnswered(offer.edit.segment);
+        offer.stays.accept("");
+        edits.cancel(offer.edit);
     }
 }

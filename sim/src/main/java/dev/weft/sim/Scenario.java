@@ -20,6 +20,7 @@ enum Scenario {
     STUCK_BEFORE_A_LOST_HEAD(5, Scripts::stuckBeforeALostHead),
     STUCK_BEFORE_A_LOST_MIDDLE(5, Scripts::stuckBeforeALostMiddle),
     STUCK_FAR_BEFORE_A_LOST_HEAD(5, Scripts::stuckFarBeforeALostHead),
+    STUCK_BEFORE_A_LOST_BORROWER(5, Scripts::stuckBeforeALostBorrower),
     WAITERS_LOSE_THE_MONITOR(5, Scripts::waitersLoseTheMonitor),
     WAITERS_LOSE_A_MIDDLE(5, Scripts::waitersLoseAMiddle),
     HEAD_OUTLIVES_ITS_ERROR(5, scripts -> scripts.errors().headOutlivesItsError()),

@@ -94,6 +94,7 @@ class SimulationTest {
     void aStuckHandlerKeepsOnlyItsThreadsMonitorsIfTheHeadCanNameThem() throws InterruptedException {
         assertPasses(10, Scenario.STUCK_BEFORE_A_LOST_MIDDLE);
         assertPasses(10, Scenario.STUCK_FAR_BEFORE_A_LOST_HEAD);
+        assertPasses(10, Scenario.STUCK_BEFORE_A_LOST_BORROWER);
     }
 
     @Test

@@ -171,7 +171,19 @@ public final class Scripts {
         stuckBeforeALostNode(2, false);
     }
 
-    private void stuckBeforeALostNode(int nodesBefore, boolean headSurvives) {
+    /** As {@link #stuckBeforeALostHead}, but the lost node has the monitors on loan. Their shards move on again after the loss. */
+    public void stuckBeforeALostBorrower() {
+        List<Ref> held = stuckBeforeALostNode(1, false);
+        for (long at : new long[] {20_200 * MILLI, 25 * SECOND}) {
+            faults.after(at, () -> {
+                MemberHost node = owner(held.getLast());
+                faults.strike(Fault.DRAIN, List.of(node), 2 * SECOND, () -> faults.operator.drain(node));
+            });
+        }
+    }
+
+    /** Returns the objects whose monitors are lost. */
+    private List<Ref> stuckBeforeALostNode(int nodesBefore, boolean headSurvives) {
         List<Ref> lockable = workload.lockedObjects();
         MemberHost lost = cluster.nodes.stream()
                 .max(Comparator.comparingLong(node ->
@@ -203,6 +215,7 @@ public final class Scripts {
                     () -> expect(
                             rival.succeeded && stranger.succeeded, "Progress", "a caller was not served in the end"));
         });
+        return onLost.subList(0, 2);
     }
 
     /** Threads with slow handlers wait on a monitor from several members, another holds it, and its node is lost. */

@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * a thread could take along. So a thread waits for the stamp before it takes what it has seen out of the object, and before it
  * runs in one that is exposed.
  *
- * <p>A loan ends when the object goes home, or once its borrower's eviction is stable. It outlives the primary:
+ * <p>A loan ends when the object goes home, or once its borrower's eviction is stable; see {@link LostLoans}. It outlives the primary:
  *
  * <ol>
  *   <li>The borrower sees the shard's generation rise, and names the shard in its report to the barrier. So every view
@@ -103,6 +103,9 @@ public final class Loans {
         void land(Ref ref, int shard, int term, byte[] note);
     }
 
+    /** In a note, the borrower of one of the {@link LostLoans}. Its fence stands in place of the term. */
+    private static final long LOST = 0;
+
     private record Loan(int shard, int generation, long borrower, int term) {}
 
     private final LocalMember local;
@@ -119,6 +122,8 @@ public final class Loans {
     private final Map<Integer, Claim> claims = new TreeMap<>();
     /** Evicted borrowers, with the fence epoch that covers each. */
     private final Map<Long, Long> goneAt = new HashMap<>();
+
+    private final LostLoans lost;
 
     private BiFunction<Integer, Ref, RecordSet> beforeLentWrite = (_, _) -> RecordSet.NONE;
     private Consumer<ResidentObject> onBorrowed = _ -> {};
@@ -137,6 +142,7 @@ public final class Loans {
         this.sets = sets;
         this.writer = writer;
         this.reportToBarrier = reportToBarrier;
+        lost = new LostLoans(local);
     }
 
     public void register(Inbox inbox) {
@@ -163,6 +169,11 @@ public final class Loans {
         return loan == null ? 0 : loan.borrower;
     }
 
+    /** Whether a stuck thread may hold a lock that the object had on a lost borrower. */
+    public boolean hasUnknownLocks(Ref ref) {
+        return lost.has(ref);
+    }
+
     /**
      * The note for the next primary: every object of the shard that is in use, here or on an earlier primary. An idle object with
      * open dependencies is borrowed too, and given back at once, so that nobody enters it before those have arrived.
@@ -187,6 +198,7 @@ public final class Loans {
 
     private Out borrowed(int shard) {
         Out note = new Out();
+        lost.forEachOf(shard, (ref, fence) -> addLoan(note, ref, LOST, fence));
         for (ResidentObject resident : residents.of(shard)) {
             if (resident.loan().isBorrowed()) {
                 addLoan(note, resident.ref, local.self, resident.term);
@@ -196,7 +208,7 @@ public final class Loans {
         return note;
     }
 
-    private static void addLoan(Out note, Ref ref, long borrower, int term) {
+    private static void addLoan(Out note, Ref ref, long borrower, long term) {
         ref.write(note);
         note.varint(borrower).varint(term);
     }
@@ -208,14 +220,21 @@ public final class Loans {
 
     private void lend(int shard, byte[] note) {
         for (In in = new In(note); in.remaining() > 0; ) {
+            Ref ref = Ref.read(in);
+            long borrower = in.varint();
+            if (borrower == LOST) {
+                lost.add(ref, in.varint());
+                continue;
+            }
             // A borrower that has offered a hold may not have heard yet that it was taken. The later term has the
             // object.
             lent.merge(
-                    Ref.read(in),
-                    kinds.computeIfAbsent(new Loan(shard, generation(shard), in.varint(), in.count()), loan -> loan),
+                    ref,
+                    kinds.computeIfAbsent(new Loan(shard, generation(shard), borrower, in.count()), loan -> loan),
                     (known, claimed) ->
                             known.generation == claimed.generation && known.term > claimed.term ? known : claimed);
         }
+        lost.forgetFree();
     }
 
     /** The shard's generation has risen, and this node keeps objects of it. */
@@ -450,13 +469,18 @@ public final class Loans {
                 goneAt.putIfAbsent(loan.borrower, view.fenceEpoch());
             }
         }
-        // A stuck thread may hold the monitor of an object that was lost with its borrower.
-        long fenced = view.stuck().stream().anyMatch(View.Stuck::hasUnknownMonitors) ? 0 : view.stableEpoch();
+        long fenced = view.stableEpoch();
         if (kinds.keySet()
                 .removeIf(loan -> loan.generation != generation(loan.shard)
                         || fenced >= goneAt.getOrDefault(loan.borrower, Long.MAX_VALUE))) {
+            lent.forEach((ref, loan) -> {
+                if (!kinds.containsKey(loan) && goneAt.containsKey(loan.borrower)) {
+                    lost.add(ref, goneAt.get(loan.borrower));
+                }
+            });
             lent.values().removeIf(loan -> !kinds.containsKey(loan));
         }
+        lost.forgetFree();
         goneAt.values().removeIf(epoch -> fenced >= epoch);
         claims.replaceAll((shard, claim) ->
                 claim.generation == generation(shard) ? claim : new Claim(generation(shard), view.fenceEpoch()));

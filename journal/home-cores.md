@@ -116,3 +116,16 @@ The full `peak`, with default settings. The first four rows ran alone on a quiet
 | the same | 5 | 32 | 91 | 575 |
 
 Only a unit test shows that a leader leaves a stranger's core. In a real cluster, leaders also left theirs while the compilers filled the cores, and not under the warm load on 6 cores. Whether they do on 5 was not looked at.
+
+## Three series on an idle guest
+
+`bench peak --rate 7700 --kill-node --seconds 30` on 6 cores, three runs each. The first two rows ran in turn, and the host starved their last two rounds, for 12 to 45 s.
+
+| build | p99, ms | µs a plan | held |
+| --- | --- | --- | --- |
+| ab388a69, before any of this | 98, 172, 259 | 704, 676, 710 | none |
+| edd26101, with bound leaders and resting frames | 49.7, 238, 48 | 568, 696, 564 | two |
+| 101b203e, with the narrower gaps | 52, 39, 38 | 656, 626, 616 | two |
+| 65dcc191, whose leaders also leave a filled core | 63, 45, 44 | 672, 651, 640 | two |
+
+The last row is worse than the one before it. They did not run in turn, so whether leaving a core or the host is the cause is not known.

@@ -260,3 +260,11 @@ Below are two profiles of three of eight nodes on 6 cores of a busy guest, with 
 
 **Why 42% fewer instructions in a visit gained so little.** A node's batch holds about two plans' messages, and begins with cold caches. So much of its time is paid once for each line of code that it touches.
 A second path beside the ordinary one adds lines, and the distinct code of 20 heads stayed at about 500 KB. We expect a gain only when no usual call touches segments, threads and resident objects at all. That is an inference, since the guests have no hardware counters.
+
+## 400 nodes that relieve slow machines, and a roll
+
+The questions, which need machines whose hosts really withhold their cores:
+
+1. Do 400 nodes hold the peak now that [slow machines](slow-machines.md) lose their work, also with five machines starved?
+2. Do the same machines carry 11,550 plans a second with no growing backlog?
+3. Does `weft roll` take 100 machines through a restart under the peak in 10 minutes, with no failed plan?

@@ -51,6 +51,7 @@
     <skip.units>${skipTests}</skip.units>
     <test.options>--add-opens java.base/java.lang=ALL-UNNAMED --add-opens java.base/jdk.internal.vm=ALL-UNNAMED --add-opens java.base/java.lang.invoke=ALL-UNNAMED --add-opens java.base/java.util=ALL-UNNAMED --enable-native-access=ALL-UNNAMED -XX:SoftRefLRUPolicyMSPerMB=0 "-Djava.io.tmpdir=${java.io.tmpdir}"</test.options>
     <archunit.version>1.5.1</archunit.version>
+    <junit.version>6.1.3</junit.version>
     <netty.version>4.2.21.Final</netty.version>
     <tcnative.version>2.0.85.Final</tcnative.version>
     <opentelemetry.version>1.68.0</opentelemetry.version>
@@ -71,7 +72,7 @@
     <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>
-      <version>6.1.3</version>
+      <version>${junit.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>

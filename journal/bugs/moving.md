@@ -27,6 +27,5 @@ A loop over a map's values or entries now moves as the map and its position.
 - `CodeInReach` does not find an override that is only called through its supertype. A record that only such a method compares by `==` is still copied.
 - A moved loop over a set or a queue throws no `ConcurrentModificationException`. Nor does one over a list that changes while the frame is a stub. Java does not promise one either.
 - By the code: an usher that could not take the monitor at once, beside a stuck thread, writes its life mark later. If the object was deleted in between, a late waiter goes on in the new one.
-- By the code: `isAlive` and `interrupt` await their answers for as long as both the other member and the controllers are gone, as a drain's question did.
 - A waiter that comes after the usher has given up fails if it has a part in a variable, since the berth is closed.
 - A frame that is older than a remote block of its own thread on the same object counts as inside that hold. With a part in a variable, it fails as it is resumed.

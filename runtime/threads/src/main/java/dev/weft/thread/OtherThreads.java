@@ -162,10 +162,11 @@ final class OtherThreads {
         byte[] unsaved = caller == null ? Bytes.NONE : unsavedOf(caller);
         awaitViewOf(thread);
         loop.hurry(Thread.currentThread()); // so that it does not queue behind a backlog once it has its answer
-        awaitAnswer(
-                unsaved.length == 0
-                        ? current.awaitThreadParts(here -> here.interrupts().send(thread))
-                        : interruptAheadOfSaves(runtime.segment(), thread, unsaved));
+        if (unsaved.length == 0) {
+            ask(here -> here.interrupts().send(thread));
+        } else {
+            awaitAnswer(interruptAheadOfSaves(runtime.segment(), thread, unsaved));
+        }
     }
 
     /** Sends the interrupt with the unsaved records, and again without them if they are saved before it is raised. */
@@ -194,7 +195,9 @@ final class OtherThreads {
                 boolean answered = answer.isDone();
                 interrupts.withdraw(interrupt);
                 if (!answered && ThreadParts.of(segment).local().expelled() == null) {
-                    repeated = repeatOnceSaved(ThreadParts.of(segment), interrupt, records);
+                    ThreadParts here = ThreadParts.of(segment);
+                    repeated = AwaitedAnswer.unlessCutOff(
+                            here.local(), segment, repeatOnceSaved(here, interrupt, records));
                 }
             }
         }
@@ -241,9 +244,7 @@ final class OtherThreads {
     boolean isAlive(ThreadId thread) {
         beforeActingOnAnother();
         awaitViewOf(thread);
-        return awaitAnswer(current.awaitThreadParts(here -> here.joins().ask(thread, true))
-                        .reply())
-                .yes();
+        return ask(here -> here.joins().ask(thread, true).reply()).yes();
     }
 
     Outcome join(ThreadId thread, long nanos) throws InterruptedException, TimeoutException {
@@ -291,23 +292,15 @@ final class OtherThreads {
 
     DrainReport drainReportOf(long member, boolean fails) {
         awaitViewOf(new ThreadId(member, 0));
-        CompletableFuture<Reply> answer = current.awaitThreadParts(here -> {
-            CompletableFuture<Reply> reply = here.joins().askBusy(member, fails).reply();
-            failOnceCutOff(here, reply);
-            return reply;
-        });
-        return DrainReport.read(awaitAnswer(answer).payload());
+        return DrainReport.read(
+                ask(here -> here.joins().askBusy(member, fails).reply()).payload());
     }
 
-    /** An eviction stands in for a member's answer, but none comes while the controllers are gone. Under the lock. */
-    private void failOnceCutOff(ThreadParts here, CompletableFuture<Reply> reply) {
-        loop.schedule(Limits.FAULT_TIMEOUT_NANOS, () -> {
-            if (!here.local().membership.leased()) {
-                reply.completeExceptionally(new ThreadFailedError("the cluster cannot be reached"));
-            } else if (!reply.isDone()) {
-                failOnceCutOff(here, reply);
-            }
-        });
+    /** The question is asked under the lock. */
+    private <T> T ask(Function<ThreadParts, CompletableFuture<T>> question) {
+        ThreadSegment caller = runtime.isAttached() ? runtime.segment() : null;
+        return awaitAnswer(current.awaitThreadParts(
+                here -> AwaitedAnswer.unlessCutOff(here.local(), caller, question.apply(here))));
     }
 
     /** A dead thread has no effect on others, and a live one lets nothing unsaved escape to them. */

@@ -38,11 +38,20 @@ final class Binding {
     private final MemorySegment mask = Arena.ofAuto().allocate(MASK_BYTES, Long.BYTES);
     private final MemorySegment noPriority = Arena.ofAuto().allocate(JAVA_LONG);
 
+    /** The bound thread, or 0. An operator may have changed its class since. */
+    private int bound;
+
     /** The cores that the process may use. None if its operator has chosen a class for it, which must then stay. */
     BitSet cores() {
-        return classOf(firstThread) == SCHED_OTHER && call(GET_CORES, firstThread) == 0
-                ? BitSet.valueOf(mask.toArray(JAVA_BYTE))
-                : new BitSet();
+        return hasUsualClass() ? coresOfProcess() : new BitSet();
+    }
+
+    private boolean hasUsualClass() {
+        return classOf(firstThread) == SCHED_OTHER;
+    }
+
+    private BitSet coresOfProcess() {
+        return call(GET_CORES, firstThread) == 0 ? BitSet.valueOf(mask.toArray(JAVA_BYTE)) : new BitSet();
     }
 
     /** Frees all others. */
@@ -53,6 +62,7 @@ final class Binding {
         // In this order no thread is ever bound and yet in the usual class.
         if (setClass(thread, SCHED_BATCH)) {
             setCores(thread, one);
+            bound = thread;
         }
     }
 
@@ -61,13 +71,16 @@ final class Binding {
     }
 
     private void freeAllBut(int kept) {
-        BitSet all = cores();
+        BitSet all = coresOfProcess();
+        boolean isClassOurs = hasUsualClass();
         for (String name : Objects.requireNonNullElse(new File("/proc/self/task").list(), new String[0])) {
             int thread = Integer.parseInt(name);
-            if (thread != kept && classOf(thread) == SCHED_BATCH && setCores(thread, all)) {
+            boolean isMarked = classOf(thread) == SCHED_BATCH;
+            if (thread != kept && (isMarked || thread == bound) && setCores(thread, all) && isMarked && isClassOurs) {
                 setClass(thread, SCHED_OTHER);
             }
         }
+        bound = 0;
     }
 
     private boolean setCores(int thread, BitSet cores) {

@@ -87,6 +87,8 @@ public final class HomeCore {
 
     private void steer(CoreTable others, CarrierLoop loop) throws IOException {
         CoreChoice choice = new CoreChoice(System.nanoTime());
+        // Containers that share cores have a table each, and their threads have the same IDs.
+        int firstTried = ThreadLocalRandom.current().nextInt(1 << 20);
         while (true) {
             int thread = loop.leaderId();
             Path folder = Path.of("/proc/self/task/" + thread);
@@ -109,7 +111,7 @@ public final class HomeCore {
             }
             BitSet cores = choice.wantsCore(now) ? cores() : new BitSet();
             if (!cores.isEmpty()) {
-                choice.choose(now, cores, others.claims(now), thread);
+                choice.choose(now, cores, others.claims(now), firstTried);
             } else if (choice.wantsCore(now)) {
                 choice.rest(now);
             }

@@ -10,6 +10,8 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HomeCoreTest {
     private static final Path THREAD = Path.of("/proc/thread-self");
@@ -40,7 +42,7 @@ class HomeCoreTest {
                     + placement(process.inputReader().lines().toList()).equals(free));
         }
 
-        private static String placement() throws IOException {
+        static String placement() throws IOException {
             return placement((Files.readString(THREAD.resolve("status")) + Files.readString(THREAD.resolve("stat")))
                     .lines()
                     .toList());
@@ -57,29 +59,70 @@ class HomeCoreTest {
         }
     }
 
+    /** An operator gives all threads a class of their own while one is bound. */
+    static final class Reclassed {
+        private Reclassed() {}
+
+        public static void main(String[] args) throws Exception {
+            String cores = Leader.placement().split(" ", -1)[0];
+            Process operator = new ProcessBuilder(
+                            "bash",
+                            "-c",
+                            "read; chrt --all-tasks $0 --pid 0 $1",
+                            args[0],
+                            "" + ProcessHandle.current().pid())
+                    .start();
+            Binding binding = new Binding();
+            int id = Integer.parseInt(String.valueOf(THREAD.toRealPath().getFileName()));
+            binding.bind(id, binding.cores().nextSetBit(0));
+            operator.getOutputStream().close();
+            operator.waitFor();
+            System.out.println("may bind " + !binding.cores().isEmpty());
+            binding.freeAll();
+            System.out.println(Leader.placement().replaceFirst(cores, "free in class"));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"--batch,3", "--idle,5"})
+    void aLeaderIsFreedAndKeepsTheClassThatAnOperatorHasGivenIt(String option, int number, @TempDir Path folder)
+            throws Exception {
+        assertPrints(List.of("may bind false", "free in class " + number), folder, Reclassed.class, option);
+    }
+
     @Test
     void whatABoundThreadCountsAndStartsHasAllCores(@TempDir Path folder) throws Exception {
+        assertPrints(
+                List.of(
+                        "bound true",
+                        "processors 1024",
+                        "a thread is freed true",
+                        "still bound true",
+                        "a process is free true"),
+                folder,
+                Leader.class,
+                "");
+    }
+
+    private static void assertPrints(List<String> lines, Path folder, Class<?> main, String argument) throws Exception {
         Assumptions.assumeFalse(new Binding().cores().isEmpty(), "the tests run in a scheduling class of their own");
         Path errors = folder.resolve("errors");
         Process leader = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "--add-opens=java.base/java.lang.invoke=ALL-UNNAMED",
                         "-XX:+UseSerialGC",
+                        "-XX:-UseDynamicNumberOfCompilerThreads",
                         "-XX:ActiveProcessorCount=1024",
                         "-cp",
                         System.getProperty("java.class.path"),
-                        Leader.class.getName())
+                        main.getName(),
+                        argument)
                 .redirectError(errors.toFile())
                 .start();
         try {
             assertThat(leader.inputReader().lines().toList())
                     .as(Files.readString(errors))
-                    .containsExactly(
-                            "bound true",
-                            "processors 1024",
-                            "a thread is freed true",
-                            "still bound true",
-                            "a process is free true");
+                    .isEqualTo(lines);
         } finally {
             leader.destroyForcibly().waitFor();
         }

@@ -41,6 +41,8 @@ public record NodeTimes(String by, int minutes, List<Node> nodes, Coverage cover
      * @param queuedMillis its mean wait for a turn after that
      * @param seenMillis the sum of those three
      * @param longestDelayMillis the longest wait to be read, or for a turn
+     * @param diskMillis the mean time of a small commit
+     * @param networkMillis the mean round trip to the quickest controller
      */
     public record Times(
             long calls,
@@ -49,7 +51,9 @@ public record NodeTimes(String by, int minutes, List<Node> nodes, Coverage cover
             double queuedMillis,
             double seenMillis,
             double longestDelayMillis,
-            long stalledPercent) {}
+            long stalledPercent,
+            double diskMillis,
+            double networkMillis) {}
 
     private static final class Sum {
         long calls;
@@ -103,6 +107,8 @@ public record NodeTimes(String by, int minutes, List<Node> nodes, Coverage cover
                 queuedMicros / 1e3,
                 (callMicros + unreadMicros + queuedMicros) / 1e3,
                 vitals.get(Metric.LONGEST_DELAY) / 1e3,
-                vitals.get(Metric.STALLED));
+                vitals.get(Metric.STALLED),
+                vitals.get(Metric.COMMIT) / 1e3,
+                vitals.get(Metric.ROUND_TRIP) / 1e3);
     }
 }

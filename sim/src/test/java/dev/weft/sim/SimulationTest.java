@@ -282,6 +282,16 @@ class SimulationTest {
     }
 
     @Test
+    void soDoNodesWithASlowDiskOrNetwork() throws InterruptedException {
+        assertPasses(4, Scenario.DISK_AND_NETWORK_ARE_SLOW);
+    }
+
+    @Test
+    void anExpelledBorrowersThreadsEndThoughItsOfferIsOpen() throws InterruptedException {
+        assertPasses(20, Scenario.OFFER_IS_NEVER_ANSWERED);
+    }
+
+    @Test
     void aShortLapseOfEveryLeaseFailsNoThreadInALargeCluster() throws InterruptedException {
         assertPasses(4, Scenario.SHORT_LAPSE);
     }

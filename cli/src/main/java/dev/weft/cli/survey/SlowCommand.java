@@ -60,15 +60,15 @@ public final class SlowCommand extends SurveyCommand<TimeReport> {
         line("Nodes, by the mean time of a call as its caller sees it.");
         List<List<Object>> rows = new ArrayList<>();
         rows.add(List.of(
-                "NODE", "MACHINE", "SPEED", "SERVES", "CALLS", "SEEN", "UNREAD", "QUEUED", "CALL", "LONGEST",
-                "STALLED"));
+                "NODE", "MACHINE", "SPEED", "SERVES", "CALLS", "SEEN", "UNREAD", "QUEUED", "CALL", "LONGEST", "STALLED",
+                "DISK", "NETWORK"));
         for (NodeTimes.Node node : report.nodes()) {
             NodeTimes.Times times = node.times();
             rows.add(row(
                     List.of(node.name(), node.machine(), node.slow() ? "slow" : node.behind() ? "behind" : "usual"),
                     List.of(node.serves()),
                     times == null
-                            ? Collections.nCopies(7, "?")
+                            ? Collections.nCopies(9, "?")
                             : List.of(
                                     times.calls(),
                                     fine(times.seenMillis()),
@@ -76,13 +76,16 @@ public final class SlowCommand extends SurveyCommand<TimeReport> {
                                     fine(times.queuedMillis()),
                                     fine(times.callMillis()),
                                     fine(times.longestDelayMillis()),
-                                    times.stalledPercent() + "%")));
+                                    times.stalledPercent() + "%",
+                                    fine(times.diskMillis()),
+                                    fine(times.networkMillis()))));
         }
         Console.printTable(rows);
         line("");
         line("SEEN is UNREAD (until the node reads a call), QUEUED (until it runs) and CALL (its own and lock time).");
         line("CALLS and CALL are of " + period
                 + ". The rest are of the last 10 s, with the LONGEST delay and the time STALLED.");
+        line("DISK is the time of a small commit, and NETWORK a round trip to the quickest controller.");
     }
 
     private void printMethods(SlowCalls report, String period) {

@@ -46,7 +46,11 @@ public enum Metric {
     UNREAD("unread_microseconds", "How long a call has waited to be read here, as a mean of the last 10 s."),
     QUEUED("queued_microseconds", "How long it has then waited for its turn, as a mean of the last 10 s."),
     LONGEST_DELAY("longest_delay_microseconds", "The longest of those waits in the last 10 s."),
-    STALLED("stalled_percent", "How much of the last 10 s the process has stood still, in gaps of over 35 ms.");
+    STALLED("stalled_percent", "How much of the last 10 s the process has stood still, in gaps of over 35 ms."),
+    COMMIT("commit_microseconds", "How long its disk has taken for a small commit, as a mean of the last 10 s."),
+    ROUND_TRIP(
+            "round_trip_microseconds",
+            "How long the quickest controller has taken to answer, as a mean of the last 10 s.");
 
     private final String key;
     private final String help;

@@ -2,6 +2,7 @@ package dev.weft.membership;
 
 import dev.weft.model.Horizon;
 import dev.weft.model.Round;
+import dev.weft.placement.Trips;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.function.IntSupplier;
@@ -128,6 +129,9 @@ public interface Membership {
 
     /** The supplier is asked at a renewal if work waits here. See {@link dev.weft.placement.Lag#hotShard}. */
     default void hotShardFrom(IntSupplier shard) {}
+
+    /** The supplier is asked at each renewal. See {@link dev.weft.placement.Lag#disk}. */
+    default void commitsFrom(Supplier<Trips> sums) {}
 
     default Delays delays() {
         return Delays.NONE;

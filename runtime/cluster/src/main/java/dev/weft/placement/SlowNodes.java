@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * any          --it stalls, or lags and is starved of its core--&gt;           SLOW
+ * any          --its disk or its network is far slower than the others'--&gt;  SLOW
  * USUAL        --it lags--&gt;                                                 BEHIND
  * BEHIND       --it lags no less--&gt;                                         BEHIND again, so more shards make way
  * BEHIND       --the same, and it has to share its core--&gt;                  SLOW
@@ -187,6 +188,16 @@ public final class SlowNodes {
         }
         if (symptoms.stalls()) {
             return mark(now, patient, Speed.SLOW, "it keeps standing still");
+        }
+        if (symptoms.disk.isSlow()) {
+            return mark(now, patient, Speed.SLOW, "its disk takes " + symptoms.disk.meanMillis() + " ms for a commit");
+        }
+        if (symptoms.network.isSlow()) {
+            return mark(
+                    now,
+                    patient,
+                    Speed.SLOW,
+                    "its network takes " + symptoms.network.meanMillis() + " ms for a round trip");
         }
         if (!symptoms.hasLaggedFor(LAG_IF_STARVED)) {
             return null;

@@ -7,7 +7,7 @@ public enum Speed {
     USUAL,
     /** It runs, but has more work than it can do. It keeps the shard of its hottest object, and others make way. */
     BEHIND,
-    /** Its time is withheld. It leads no shard that another can, and saves do without it. */
+    /** Its time is withheld, or its disk or network is slow. It leads no shard that another can, and saves do without it. */
     SLOW;
 
     public static Speed of(int ordinal) {

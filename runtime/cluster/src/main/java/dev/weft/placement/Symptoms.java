@@ -40,27 +40,33 @@ final class Symptoms {
     /** A queue that shrinks more slowly than in this time is as good as standing. */
     private static final double MEMORY_OF_WORST = 60_000;
 
+    /** Shorter trips are within what sound disks take, and networks between zones. */
+    private static final double LONG_COMMIT = 20;
+
+    private static final double LONG_ROUND_TRIP = 50;
+
     /** The medians of some nodes' means. */
-    record Typical(double stalledShare, double meanWait, double load) {
+    record Typical(double stalledShare, double meanWait, double load, double commit, double roundTrip) {
         /** A node that has been relieved has no queue and no load, but still shows how much its host withholds. */
         static Typical of(List<Symptoms> all, List<Symptoms> unrelieved) {
             return new Typical(
                     median(all, node -> node.stalledShare),
                     median(unrelieved, node -> node.meanWait),
-                    median(unrelieved, node -> node.load));
+                    median(unrelieved, node -> node.load),
+                    TripTimes.typical(all.stream().map(node -> node.disk)),
+                    TripTimes.typical(all.stream().map(node -> node.network)));
         }
 
         @Override
         public String toString() {
             return "work waits " + Math.round(meanWait) + " ms, " + Math.round(100 * stalledShare) + "% stalled, "
-                    + Math.round(100 * load) + "% busy";
-        }
-
-        private static double median(List<Symptoms> nodes, ToDoubleFunction<Symptoms> measure) {
-            double[] sorted = nodes.stream().mapToDouble(measure).sorted().toArray();
-            return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
+                    + Math.round(100 * load) + "% busy, commits of " + Math.round(commit) + " ms, round trips of "
+                    + Math.round(roundTrip) + " ms";
         }
     }
+
+    final TripTimes disk = new TripTimes(LONG_COMMIT);
+    final TripTimes network = new TripTimes(LONG_ROUND_TRIP);
 
     private Lag last;
 
@@ -82,6 +88,11 @@ final class Symptoms {
         last = first;
     }
 
+    static <T> double median(List<T> nodes, ToDoubleFunction<T> measure) {
+        double[] sorted = nodes.stream().mapToDouble(measure).sorted().toArray();
+        return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
+    }
+
     void hear(Lag now) {
         if (now.millis() <= last.millis()) {
             news = Lag.NONE;
@@ -93,6 +104,8 @@ final class Symptoms {
         meanWait = blend(meanWait, news.waitArea());
         ran = blend(ran, news.ranMillis());
         load = blend(load, news.wantedMillis());
+        disk.hear(news.disk(), news.millis());
+        network.hear(news.network(), news.millis());
     }
 
     private double blend(double mean, long sum) {
@@ -117,6 +130,8 @@ final class Symptoms {
                 && news.waitArea() >= Math.max(LONG_WAIT, TIMES_TYPICAL_WAIT * typical.meanWait) * millis;
         lagged = Math.clamp(lagged + (lags ? millis : -millis), 0, MOST_LAGGED);
         worstWait = lagged == 0 ? 0 : Math.max(meanWait, worstWait * Math.exp(-millis / MEMORY_OF_WORST));
+        disk.weigh(typical.commit, millis, isSettled && !isCold);
+        network.weigh(typical.roundTrip, millis, isSettled && !isCold);
         wellFor = isTroubled() ? 0 : wellFor + millis;
     }
 
@@ -131,7 +146,7 @@ final class Symptoms {
 
     /** Whether it shows more than one hiccup would. */
     boolean isTroubled() {
-        return stalled >= MOST_STALLED / 2 || lagged >= MEMORY;
+        return stalled >= MOST_STALLED / 2 || lagged >= MEMORY || disk.isTroubled() || network.isTroubled();
     }
 
     long wellFor() {
@@ -153,7 +168,7 @@ final class Symptoms {
     }
 
     Typical means() {
-        return new Typical(stalledShare, meanWait, load);
+        return new Typical(stalledShare, meanWait, load, (double) disk.meanMillis(), (double) network.meanMillis());
     }
 
     int hotShard() {

@@ -44,6 +44,11 @@ final class Fleet {
         /** What work waits here, whatever the load. */
         int extraWait;
 
+        /** How long each of its trips takes. It makes no commit if that is 0. */
+        int commit = 2;
+
+        int roundTrip = 1;
+
         private Lag lag = Lag.NONE;
 
         Host(int id) {
@@ -87,7 +92,9 @@ final class Fleet {
                     lag.waitArea() + Math.round(wait * STEP + stopped * stop / 2.0),
                     lag.ranMillis() + Math.round(ran),
                     lag.wantedMillis() + Math.round(ran / core) + (waitsForItsCore ? stopped : 0),
-                    hot);
+                    hot,
+                    lag.disk().plus(commit == 0 ? Trips.NONE : new Trips(1, 1_000L * commit)),
+                    lag.network().plus(new Trips(1, 1_000L * roundTrip)));
         }
     }
 

@@ -264,6 +264,57 @@ class SlowNodesTest {
         assertThat(host.led()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"40,1,disk", "2,80,network"})
+    void aNodeWithASlowDiskOrNetworkLeadsNothingUntilThatIsMended(int commit, int roundTrip, String why) {
+        Fleet fleet = Fleet.warm(8, 8);
+        Host host = fleet.hosts.get(2);
+        host.commit = commit;
+        host.roundTrip = roundTrip;
+        fleet.run(6_000);
+        assertThat(host.led()).isEmpty();
+        fleet.run(5 * MINUTE);
+        assertThat(fleet.verdicts)
+                .singleElement()
+                .matches(verdict -> verdict.why().contains(why));
+
+        host.commit = 2;
+        host.roundTrip = 1;
+        fleet.run(MINUTE);
+        assertThat(host.led()).hasSizeGreaterThanOrEqualTo(Fleet.SHARDS_PER_NODE - 1);
+    }
+
+    @Test
+    void disksAndNetworksThatAreAllSlowAreNoNodesFault() {
+        Fleet fleet = Fleet.warm(8, 8);
+        for (Host host : fleet.hosts) {
+            host.commit = host.id == 0 ? 100 : 20;
+            host.roundTrip = host.id == 1 ? 200 : 60;
+        }
+        fleet.run(MINUTE);
+        assertNothingHasMoved(fleet);
+    }
+
+    @Test
+    void aDiskIsComparedOnlyWithThoseThatAreInUse() {
+        Fleet fleet = Fleet.warm(20, 20);
+        fleet.hosts.forEach(host -> host.commit = host.id < 3 ? 100 : 0);
+        fleet.run(MINUTE);
+        assertNothingHasMoved(fleet);
+    }
+
+    @Test
+    void aDiskMayBeSlowForAFewSecondsNowAndThen() {
+        Fleet fleet = Fleet.warm(8, 8);
+        for (int round = 0; round < 20; round++) {
+            fleet.hosts.getFirst().commit = 200;
+            fleet.run(3_000);
+            fleet.hosts.getFirst().commit = 2;
+            fleet.run(5_000);
+        }
+        assertNothingHasMoved(fleet);
+    }
+
     @Test
     void aHotNodeThatKeepsUpIsLeftAlone() {
         Fleet fleet = Fleet.warm(8, 8);

@@ -52,6 +52,7 @@ public final class Replicator implements Shards {
         links.handle(Links.Lane.REPLICATION, this::receive);
         links.handle(Links.Lane.BULK, this::receive);
         store.listen(this::durable);
+        membership.commitsFrom(store::smallCommits);
         membership.listen(new Membership.Listener() {
             @Override
             public void joined() {

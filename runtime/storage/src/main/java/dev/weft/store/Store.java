@@ -1,6 +1,7 @@
 package dev.weft.store;
 
 import dev.weft.model.Ref;
+import dev.weft.placement.Trips;
 import dev.weft.store.delta.Edits;
 import dev.weft.store.memory.MemoryBudget;
 import dev.weft.store.table.Change;
@@ -65,6 +66,9 @@ public interface Store {
 
     /** Whether some change is not yet on disk. It passes nothing on, so a {@link Sender} may ask. */
     boolean awaitsDisk();
+
+    /** The commits so far that were too small for their size to matter. Their time shows how quick the disk is. */
+    Trips smallCommits();
 
     /** So much awaits the disk that writers should wait for {@link Listener#durable}. */
     boolean congested();

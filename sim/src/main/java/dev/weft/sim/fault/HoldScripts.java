@@ -16,7 +16,9 @@ import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Nodes are emptied while threads hold their objects, so holds move and call chains are edited. */
 public final class HoldScripts {
@@ -35,6 +37,8 @@ public final class HoldScripts {
     private final Workload workload;
     private final Scripts scripts;
     private final LongHolders holders;
+    private boolean hasCutOff;
+    private long handlerPackedAt;
 
     HoldScripts(Cluster cluster, Faults faults, Workload workload, Scripts scripts) {
         this.cluster = cluster;
@@ -79,17 +83,56 @@ public final class HoldScripts {
         workload.stop();
         MessageFaults strikes =
                 new MessageFaults(cluster, faults, message -> EDITS.contains(MessageFaults.familyOf(message)));
+        observeSegments(strikes::met);
+        strikes.strikeFor(ROUNDS * ROUND_NANOS);
+        drainAgainAndAgain(cluster.members);
+    }
+
+    /** A borrower is cut off just as it offers a hold whose frame has a handler, until it has been evicted. So it never hears the verdict. */
+    public void offerIsNeverAnswered() {
+        workload.runOneVersion();
+        workload.stop();
+        workload.observe(new Observer() {
+            @Override
+            public void packed(Step step, Place place) {
+                handlerPackedAt = step.hasHandler() ? timeline.now() : handlerPackedAt;
+            }
+        });
+        for (MemberHost node : cluster.nodes) {
+            Objects.requireNonNull(node.stack()).links.onSend((_, message) -> {
+                if (message.getClass().getSimpleName().equals("Offer")
+                        && !hasCutOff
+                        && handlerPackedAt == timeline.now()) {
+                    hasCutOff = true;
+                    faults.strike(
+                            Fault.ISOLATE,
+                            List.of(node),
+                            5 * SECOND,
+                            () -> cluster.wires.cut((from, to) -> from != to && (from == node || to == node)));
+                }
+            });
+        }
+        List<ThreadSegment> met = new ArrayList<>();
+        observeSegments(met::add);
+        drainAgainAndAgain(cluster.nodes);
+        faults.after(
+                ROUNDS * ROUND_NANOS + 20 * SECOND,
+                () -> met.forEach(segment -> scripts.expect(
+                        !segment.isDead() || segment.frame() == null,
+                        "Progress",
+                        "thread " + segment.id + " never leaves its frame")));
+    }
+
+    private void observeSegments(Consumer<ThreadSegment> action) {
         workload.observe(new Observer() {
             @Override
             public void began(Step step, Place place) {
                 ThreadSegment segment = ThreadSegments.of(Thread.currentThread());
                 if (segment != null) { // an attempt has none
-                    strikes.met(segment);
+                    action.accept(segment);
                 }
             }
         });
-        strikes.strikeFor(ROUNDS * ROUND_NANOS);
-        drainAgainAndAgain(cluster.members);
     }
 
     private void drainAgainAndAgain(List<MemberHost> origins) {

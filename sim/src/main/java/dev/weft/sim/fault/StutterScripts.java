@@ -10,8 +10,9 @@ import dev.weft.sim.cluster.MemberHost;
 import dev.weft.sim.load.Workload;
 import dev.weft.sim.world.Timeline;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** Nodes stand still again and again, each time too briefly to lose anything. */
+/** Nodes stand still again and again, each time too briefly to lose anything, or are slow in other ways. */
 public final class StutterScripts {
     private final Cluster cluster;
     private final Timeline timeline;
@@ -42,6 +43,25 @@ public final class StutterScripts {
         faults.after(80 * SECOND, workload::stop);
         List.of(12, 44, 77, 139).forEach(second -> faults.after(second * SECOND, () -> expect(nodes, true, second)));
         List.of(69, 165).forEach(second -> faults.after(second * SECOND, () -> expect(nodes, false, second)));
+    }
+
+    /** One node's disk is slow for a while, and another's network. No thread may fail. */
+    public void diskAndNetworkAreSlow() {
+        cluster.members.forEach(scripts::mustStay);
+        List<MemberHost> nodes =
+                scripts.objectsApart(2).stream().map(scripts::owner).toList();
+        faults.after(5 * SECOND, () -> slowDown(nodes, timeline.between(120 * MILLI, 200 * MILLI), 30 * MILLI));
+        faults.after(17 * SECOND, () -> expect(nodes, true, 17));
+        faults.after(18 * SECOND, () -> slowDown(nodes, 0, 0));
+        faults.after(25 * SECOND, workload::stop);
+        faults.after(75 * SECOND, () -> expect(nodes, false, 75));
+    }
+
+    private void slowDown(List<MemberHost> two, long diskNanos, long packetNanos) {
+        two.getFirst().drive().slowDown(diskNanos);
+        Stream.concat(cluster.members.stream(), cluster.controllers.stream())
+                .filter(other -> other != two.getLast())
+                .forEach(other -> cluster.wires.moveApart(two.getLast(), other, packetNanos));
     }
 
     private void expect(List<MemberHost> stuttering, boolean areSlow, int second) {

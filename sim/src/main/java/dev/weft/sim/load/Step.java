@@ -130,6 +130,10 @@ public final class Step {
         return new Step(plan, this, childKind, childObject);
     }
 
+    public boolean hasHandler() {
+        return handler != Handler.NONE;
+    }
+
     @Override
     public String toString() {
         return plan + "." + id + " " + kind + (object < 0 ? "" : " o" + object);

@@ -6,11 +6,14 @@ import dev.weft.loop.log.LoopLog;
 import dev.weft.membership.Delays;
 import dev.weft.membership.Timing;
 import dev.weft.placement.Lag;
+import dev.weft.placement.Trips;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 
 /**
@@ -44,6 +47,10 @@ final class LagGauge {
         long longest;
         double unreadArea;
         double queuedArea;
+        Trips commits = Trips.NONE;
+
+        /** The quickest, if there was any. */
+        Trips roundTrip = Trips.NONE;
     }
 
     private final Loop loop;
@@ -55,6 +62,7 @@ final class LagGauge {
 
     private LongSupplier work = () -> 0;
     private IntSupplier hotShard = () -> Lag.NO_SHARD;
+    private Supplier<Trips> commits = () -> Trips.NONE;
     private Sample sample = new Sample();
     private Proc.Usage usage = new Proc.Usage(0, 0);
     private long workDone;
@@ -70,6 +78,8 @@ final class LagGauge {
     private double waitArea;
     private long ran;
     private long wanted;
+    private Trips disk = Trips.NONE;
+    private Trips network = Trips.NONE;
 
     /** @param title names the member and its machine in the log */
     LagGauge(Loop loop, String title, LongSupplier timeOfDayMillis) {
@@ -88,6 +98,18 @@ final class LagGauge {
 
     void hotShardFrom(IntSupplier shard) {
         hotShard = shard;
+    }
+
+    void commitsFrom(Supplier<Trips> sums) {
+        commits = sums;
+    }
+
+    /** A controller has answered a renewal. One that is slow or far away says nothing of this member, so only the quickest counts. */
+    void answeredIn(long nanos) {
+        long micros = Math.max(0, nanos) / 1_000;
+        if (sample.roundTrip.count() == 0 || micros < sample.roundTrip.micros()) {
+            sample.roundTrip = new Trips(1, micros);
+        }
     }
 
     /** Called for each renewal. */
@@ -116,7 +138,9 @@ final class LagGauge {
                 (long) waitArea,
                 ran / Timing.MILLI,
                 wanted / Timing.MILLI,
-                hasWaits ? hotShard.getAsInt() : Lag.NO_SHARD);
+                hasWaits ? hotShard.getAsInt() : Lag.NO_SHARD,
+                disk,
+                network);
     }
 
     Delays delays() {
@@ -131,7 +155,13 @@ final class LagGauge {
                 recent.stream().mapToLong(each -> each.longest).max().orElse(0) / 1_000,
                 Math.round(100
                         * millis(recent.stream().mapToLong(each -> each.stalled).sum())
-                        / millis));
+                        / millis),
+                meanMicros(each -> each.commits),
+                meanMicros(each -> each.roundTrip));
+    }
+
+    private long meanMicros(Function<Sample, Trips> trips) {
+        return recent.stream().map(trips).reduce(Trips.NONE, Trips::plus).meanMicros();
     }
 
     private void keepTicking(long until) {
@@ -196,6 +226,9 @@ final class LagGauge {
     }
 
     private void endSample() {
+        sample.commits = commits.get().since(disk);
+        disk = disk.plus(sample.commits);
+        network = network.plus(sample.roundTrip);
         recent.add(sample);
         recentNanos += sample.elapsed;
         sample = new Sample();

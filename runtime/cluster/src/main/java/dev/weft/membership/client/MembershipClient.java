@@ -27,6 +27,7 @@ import dev.weft.model.Horizon;
 import dev.weft.model.Round;
 import dev.weft.net.Network;
 import dev.weft.placement.Lag;
+import dev.weft.placement.Trips;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
@@ -320,6 +321,11 @@ public final class MembershipClient implements Membership {
     }
 
     @Override
+    public void commitsFrom(Supplier<Trips> sums) {
+        gauge.commitsFrom(sums);
+    }
+
+    @Override
     public Delays delays() {
         return gauge.delays();
     }
@@ -481,6 +487,7 @@ public final class MembershipClient implements Membership {
         public void granted(int controller, FromController.Grant grant, Horizon offered, long arrivedAt) {
             ControllerSession session = session();
             if (session != null) {
+                gauge.answeredIn(arrivedAt - grant.sentAt());
                 wallClocks.read(controller, grant.wallMillis(), origin + arrivedAt);
                 session.granted(controllers.get(controller), grant, arrivedAt);
                 // A horizon passes lost records too. If this member holds one, the view that is missing evicts it.

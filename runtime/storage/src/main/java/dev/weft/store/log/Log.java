@@ -2,6 +2,7 @@ package dev.weft.store.log;
 
 import dev.weft.loop.Loop;
 import dev.weft.loop.log.LoopLog;
+import dev.weft.placement.Trips;
 import dev.weft.store.delta.Slice;
 import dev.weft.store.disk.Background;
 import dev.weft.store.disk.Disk;
@@ -37,6 +38,9 @@ final class Log {
 
     /** A commit of this much does not wait for more. */
     private static final int AMPLE_BYTES = 256 << 10;
+
+    /** A larger commit may be slow on a sound disk. */
+    private static final int SMALL_BYTES = 256 << 10;
 
     private static final long BUSY_WINDOW_NANOS = 20_000_000;
     private static final int BUSY_RECORDS = 200;
@@ -85,6 +89,11 @@ final class Log {
     private long windowStartNanos;
     private int windowRecords;
     private boolean busy;
+    private long smallCommits;
+    private long smallCommitNanos;
+
+    /** Set by the writer, since the loop may hear of it much later. */
+    private long committedAtNanos;
 
     /** Touched only by the writer. */
     private Disk.@Nullable File file;
@@ -220,6 +229,10 @@ final class Log {
         return durable;
     }
 
+    Trips smallCommits() {
+        return new Trips(smallCommits, smallCommitNanos / 1_000);
+    }
+
     @Nullable
     String failure() {
         return failure;
@@ -288,6 +301,7 @@ final class Log {
     private void writeFrame() throws IOException {
         Segment segment = Objects.requireNonNull(current);
         writing.commit(open(segment), segment.offset, segment.number, owner, salt, durable, writingFloor);
+        committedAtNanos = loop.nanoTime();
     }
 
     private void written(@Nullable Throwable thrown) {
@@ -303,6 +317,10 @@ final class Log {
         if (failure != null) {
             LOG.info("The disk of {} takes writes again", disk);
             failure = null;
+        }
+        if (writing.size() < SMALL_BYTES) {
+            smallCommits++;
+            smallCommitNanos += committedAtNanos - cutAtNanos;
         }
         durable += writing.recordBytes();
         segment.offset += LogFrame.span(writing.size());

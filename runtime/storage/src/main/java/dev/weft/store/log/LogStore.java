@@ -3,6 +3,7 @@ package dev.weft.store.log;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
+import dev.weft.placement.Trips;
 import dev.weft.store.Store;
 import dev.weft.store.cold.ColdSizes;
 import dev.weft.store.cold.ColdValues;
@@ -228,6 +229,11 @@ public final class LogStore implements Store, Closeable {
     @Override
     public boolean awaitsDisk() {
         return log.durable() < log.appended() || copies.hasFreshRecords();
+    }
+
+    @Override
+    public Trips smallCommits() {
+        return log.smallCommits();
     }
 
     @Override

@@ -272,6 +272,8 @@ public final class Meters {
             case QUEUED -> local.membership.delays().queuedMicros();
             case LONGEST_DELAY -> local.membership.delays().longestMicros();
             case STALLED -> local.membership.delays().stalledPercent();
+            case COMMIT -> local.membership.delays().commitMicros();
+            case ROUND_TRIP -> local.membership.delays().roundTripMicros();
             case LEASED -> local.membership.leased() ? 1 : 0;
             case HEAP_USED -> jvm.totalMemory() - jvm.freeMemory();
             case HEAP_LIMIT -> jvm.maxMemory();

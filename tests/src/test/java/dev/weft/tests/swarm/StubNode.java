@@ -39,6 +39,9 @@ final class StubNode implements Membership.Listener, NodeMemory {
     final MembershipClient client;
     final Loop loop;
 
+    /** Whether it is a member, and its own view shows every shard as open. */
+    volatile boolean isServing;
+
     private final Swarm swarm;
     private final Random random = new Random();
 
@@ -53,9 +56,9 @@ final class StubNode implements Membership.Listener, NodeMemory {
     StubNode(int index, Swarm swarm, Loop loop, Network network, LeasePath leasePath, Address address) {
         this.swarm = swarm;
         this.loop = loop;
-        String machine = "m" + index / 4;
+        String machine = "m" + index / Swarm.NODES_PER_MACHINE;
         Profile profile = new Profile(
-                machine + "-" + index % 4, machine, "", true, address, "app", new ProcessId(machine, index + 1L, 0));
+                machine + "-" + index % Swarm.NODES_PER_MACHINE, machine, "", true, address, "app", new ProcessId(machine, index + 1L, 0));
         client = new MembershipClient(loop, network, leasePath, swarm.controllers(), profile, this, _ -> false, random);
         client.listen(this);
         client.claimFrom(() -> led.intStream()
@@ -68,6 +71,12 @@ final class StubNode implements Membership.Listener, NodeMemory {
     void start() {
         client.start();
         save();
+    }
+
+    void fallSilent() {
+        client.fallSilent();
+        isServing = false;
+        led = IntList.of();
     }
 
     private Layout layout() {
@@ -110,6 +119,7 @@ final class StubNode implements Membership.Listener, NodeMemory {
     @Override
     public void expelled(String reason) {
         swarm.expulsions.add(reason);
+        isServing = false;
         led = IntList.of();
     }
 
@@ -123,6 +133,7 @@ final class StubNode implements Membership.Listener, NodeMemory {
         Layout layout = layout();
         Swarm.Share share = swarm.shareOf(client.self(), now);
         led = share.led();
+        isServing = !layout.isAnyClosed() && now.stableEpoch() == now.fenceEpoch();
         since = share.node().since();
         share.copies().forEach((int shard) -> lines.put(shard, JoinHistory.Line.of(shard, layout)));
         client.notice(now.fenceEpoch());

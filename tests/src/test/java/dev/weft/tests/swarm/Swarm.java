@@ -15,7 +15,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,13 +26,18 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
- * A process with a {@link StubNode} for each node of the cluster in the folder that it is given. It prints its state four times a second.
- * For each line of its input, four more stubs fall silent for good.
+ * A process of {@link StubNode}s. Its arguments are the cluster's folder, its own host, the number of its first stub, and how many it has. So several
+ * machines can share a cluster's nodes. It prints its state four times a second. For each line of its input, one more machine's stubs fall silent for good.
  */
 public final class Swarm {
+    static final int NODES_PER_MACHINE = 4;
+
+    /** Machines that are this far apart share no shard in the first placement. */
+    private static final int SILENCED_APART = 17;
+
     private static final int LOOPS = 3;
     private static final int SHARED_EPOCHS = 64;
-    private static final long START_GAP_NANOS = 5 * Timing.MILLI;
+    private static final long START_NANOS = 5_000 * Timing.MILLI;
 
     /** One node's part of the map. */
     record Share(Node node, IntList led, IntList copies) {}
@@ -41,36 +46,41 @@ public final class Swarm {
     final AtomicInteger lapses = new AtomicInteger();
 
     private final ClusterConfig config;
-    private final List<StubNode> stubs = new ArrayList<>();
-    private final AtomicInteger silenced = new AtomicInteger();
+    private final StubNode[] stubs;
+    private final Queue<Long> silenced = new ConcurrentLinkedQueue<>();
     private final AtomicReference<View> newest = new AtomicReference<>(ClusterView.EMPTY);
 
     /** By epoch and incarnation. A thousand searches of each map would take more than the controllers' own work. */
     private final ConcurrentSkipListMap<Long, Map<Long, Share>> shares = new ConcurrentSkipListMap<>();
 
-    private Swarm(ClusterConfig config) {
+    private Swarm(ClusterConfig config, String host, int first, int count) {
         this.config = config;
-        for (int first = 0; first < LOOPS; first++) {
+        stubs = new StubNode[count];
+        for (int turn = 0; turn < LOOPS; turn++) {
             CarrierLoop loop = CarrierLoop.startBeside(_ -> Runtime.getRuntime().halt(1));
             CarrierLoop leaseLoop =
                     CarrierLoop.startBeside(_ -> Runtime.getRuntime().halt(1));
             NettyNetwork network = new NettyNetwork(loop, config);
             LeasePath leasePath = new LeasePath(leaseLoop, new NettyNetwork(leaseLoop, config));
-            Address address = network.listen(new Address("127.0.0.1", 0));
-            for (int index = first; index < config.nodes(); index += LOOPS) {
-                StubNode stub = new StubNode(index, this, loop, network, leasePath, address);
-                long delay = index * START_GAP_NANOS;
+            Address address = network.listen(new Address(host, 0));
+            for (int index = turn; index < count; index += LOOPS) {
+                StubNode stub = new StubNode(first + index, this, loop, network, leasePath, address);
+                long delay = index * START_NANOS / count;
                 loop.execute(() -> loop.schedule(delay, stub::start));
-                stubs.add(stub);
+                stubs[index] = stub;
             }
         }
     }
 
     public static void main(String[] args) throws InterruptedException {
-        Swarm swarm = new Swarm(ClusterConfig.load(Path.of(args[0])));
+        if (args.length != 4) {
+            throw new IllegalArgumentException("the arguments are: FOLDER HOST FIRST COUNT");
+        }
+        Swarm swarm = new Swarm(
+                ClusterConfig.load(Path.of(args[0])), args[1], Integer.parseInt(args[2]), Integer.parseInt(args[3]));
         Thread.ofPlatform().daemon().start(() -> {
-            while (IO.readln() != null) {
-                swarm.silenceFour();
+            for (int machine = 0; IO.readln() != null; machine += SILENCED_APART) {
+                swarm.silence(machine);
             }
         });
         while (true) {
@@ -111,22 +121,25 @@ public final class Swarm {
         return byIncarnation;
     }
 
-    /** They are far apart in the first placement's ring, so no shard loses two copies. */
-    private void silenceFour() {
-        for (int i = 0; i < 4; i++) {
-            StubNode stub = stubs.get(silenced.getAndIncrement() * 17 % stubs.size());
-            stub.loop.execute(stub.client::fallSilent);
+    private void silence(int machine) {
+        for (int i = 0; i < NODES_PER_MACHINE; i++) {
+            StubNode stub = stubs[(machine * NODES_PER_MACHINE + i) % stubs.length];
+            stub.loop.execute(() -> {
+                silenced.add(stub.client.self());
+                stub.fallSilent();
+            });
         }
     }
 
     private String state() {
         View view = newest.get();
         Layout layout = (Layout) view.shards();
-        int running = stubs.size() - silenced.get();
-        long leased = stubs.stream().filter(stub -> stub.client.leased()).count();
+        int running = stubs.length - silenced.size();
+        long leased = Arrays.stream(stubs).filter(stub -> stub.client.leased()).count();
         int served = layout.shards(entry -> entry.serving() && !entry.closed()).size();
         boolean isWell = leased == running
-                && view.members().size() == running
+                && silenced.stream().allMatch(gone -> view.member(gone) == null)
+                && Arrays.stream(stubs).filter(stub -> stub.isServing).count() == running
                 && served == config.shards()
                 && view.stableEpoch() == view.fenceEpoch();
         return "%s epoch=%d fence=%d members=%d leased=%d served=%d moving=%d lapses=%d expelled=%d%s"

@@ -131,7 +131,7 @@ class SwarmTest {
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=error",
                 "-cp",
                 Programs.classPath(TestCluster.APP, home.resolve("lib/*")));
-        swarm = Programs.java(options, Swarm.class.getName(), cluster().toString());
+        swarm = Programs.java(options, Swarm.class.getName(), cluster().toString(), "127.0.0.1", "0", "" + NODES);
         admin = Admin.connect(ClusterConfig.load(cluster()));
         swarm.awaitLine("epoch=");
     }

@@ -103,7 +103,7 @@ public final class MachineMonitor implements AutoCloseable {
     private synchronized @Nullable ClusterStatus status() {
         if (System.nanoTime() - staleAt >= 0) {
             try {
-                status = surveyor.begin().status();
+                status = surveyor.beginWith(nodes).status();
             } catch (AdminException _) {
                 status = null;
             }

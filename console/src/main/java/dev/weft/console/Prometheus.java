@@ -62,8 +62,7 @@ final class Prometheus {
 
     static Response scrapeNodes(Surveyor surveyor, List<String> nodes) throws IOException, InterruptedException {
         Prometheus scrape = new Prometheus();
-        scrape.addMembers(
-                surveyor.begin(), profile -> profile.isNode() && nodes.contains(profile.name()), nodes::contains);
+        scrape.addMembers(surveyor.beginWith(nodes), _ -> true, _ -> true);
         return scrape.toResponse();
     }
 

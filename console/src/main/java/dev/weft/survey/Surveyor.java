@@ -73,7 +73,15 @@ public final class Surveyor implements AutoCloseable {
 
     /** Throws {@link dev.weft.membership.client.AdminException} if no controller answers. */
     public Survey begin() {
-        ClusterStatus status = admin.status(CONTROLLERS_LIMIT);
+        return begin(admin.status(CONTROLLERS_LIMIT));
+    }
+
+    /** The same, of those nodes only. */
+    public Survey beginWith(List<String> nodes) {
+        return begin(admin.statusOf(nodes, CONTROLLERS_LIMIT));
+    }
+
+    private Survey begin(ClusterStatus status) {
         Set<Long> members =
                 status.members().stream().map(MemberInfo::incarnation).collect(Collectors.toSet());
         loop.execute(() -> List.copyOf(lines.values()).stream()

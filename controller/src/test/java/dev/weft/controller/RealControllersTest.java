@@ -109,6 +109,27 @@ class RealControllersTest {
     }
 
     @Test
+    void aToolThatKeepsAskingAboutSomeNodesGetsFreshAnswersThroughTheLeadersRestart() {
+        List<String> names = List.of("n1", "unknown");
+        for (boolean isDraining : List.of(true, false, true)) {
+            if (isDraining) {
+                admin.drain("n1", LIMIT);
+            } else {
+                admin.undrain("n1", LIMIT);
+            }
+            await(() -> admin.statusOf(names, LIMIT).members().stream()
+                    .map(ClusterStatus.MemberInfo::draining)
+                    .toList()
+                    .equals(List.of(isDraining)));
+            assertThat(admin.statusOf(List.of(), LIMIT).members()).isEmpty();
+            int leader = awaitSettled().leader();
+            stop(leader);
+            start(leader);
+            awaitSettled();
+        }
+    }
+
+    @Test
     void eachLeaderInTurnCanStopAndReturnOnAnyDiskWithoutCostingALease() throws IOException {
         for (String disk : List.of("own", "empty", "old", "corrupt")) {
             int leader = awaitSettled().leader();

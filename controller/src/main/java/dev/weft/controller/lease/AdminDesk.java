@@ -68,7 +68,7 @@ final class AdminDesk {
 
     void ask(ClusterState state, Session session, ToController.Ask ask) {
         Command command = switch (ask.verb()) {
-            case STATUS, VIEW, GO_ON_WITH_MAJORITY -> null;
+            case STATUS, STATUS_OF_NODES, VIEW, GO_ON_WITH_MAJORITY -> null;
             case DRAIN -> new Command.Drain(ask.subject(), true);
             case UNDRAIN -> new Command.Drain(ask.subject(), false);
             case PREPARE_STOP -> new Command.PrepareStop(Long.parseLong(ask.subject()));

@@ -31,6 +31,9 @@ final class CrashProofs {
     private static final int LOOK_AGAIN_TICKS = Ticks.ofMillis(200);
     private static final int WITNESSES_ASKED = 2;
 
+    /** Thousands are overdue when this controller is behind, and questions about them all would put it further behind. */
+    private static final int MOST_LOOKS = 32;
+
     private final Loop loop;
     private final ProcessId self;
     private final Processes processes;
@@ -93,12 +96,15 @@ final class CrashProofs {
 
     /** Looks for members that have missed a renewal, whose connections may not have been seen to break. */
     void tick(ClusterState state, long tick) {
-        if (tick % LOOK_AGAIN_TICKS == 0) {
-            for (Registration member : state.members()) {
-                if (watch.silenceTicks(member.incarnation()) >= OVERDUE_TICKS) {
-                    look(member);
-                }
-            }
+        if (tick % LOOK_AGAIN_TICKS != 0) {
+            return;
+        }
+        List<Registration> overdue = state.members().stream()
+                .filter(member -> watch.silenceTicks(member.incarnation()) >= OVERDUE_TICKS)
+                .toList();
+        long first = overdue.size() <= MOST_LOOKS ? 0 : tick / LOOK_AGAIN_TICKS * MOST_LOOKS;
+        for (int i = 0; i < Math.min(MOST_LOOKS, overdue.size()); i++) {
+            look(overdue.get(Math.floorMod(first + i, overdue.size())));
         }
     }
 

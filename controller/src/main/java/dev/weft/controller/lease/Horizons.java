@@ -6,9 +6,9 @@ import dev.weft.membership.protocol.ShardSets;
 import dev.weft.membership.protocol.ToController.Claim;
 import dev.weft.model.Horizon;
 import dev.weft.model.Round;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +21,11 @@ final class Horizons {
 
     /** A shard whose claim has not risen for this long is excepted, so that it holds back no other. */
     private static final int STALLED_TICKS = Ticks.ofMillis(2_000);
+
+    /** Each change of the exceptions goes to every node, so a set of this many waits for the last change to be that old. */
+    private static final int MANY_EXCEPTED = 512;
+
+    private static final int MANY_EXCEPTED_TICKS = Ticks.ofMillis(2_000);
 
     /** A horizon as grants carry it. The exceptions are the same array for as long as they are the same shards. */
     record Encoded(long round, byte[] excepted) {
@@ -39,6 +44,8 @@ final class Horizons {
     /** It is made at most once in a tick. */
     private @Nullable Horizon horizon;
 
+    private BitSet excepted = new BitSet();
+    private long exceptedAt;
     private Horizon lastEncoded = Horizon.NONE;
     private Encoded encoded = Encoded.NONE;
 
@@ -65,6 +72,7 @@ final class Horizons {
         claims = new long[shards];
         roseAt = new long[shards];
         Arrays.fill(roseAt, now);
+        excepted = new BitSet();
         horizon = null;
     }
 
@@ -111,17 +119,30 @@ final class Horizons {
 
     synchronized Horizon horizon() {
         if (horizon == null) {
-            IntSet stalled = new IntOpenHashSet();
+            reviewExceptions();
             long least = Long.MAX_VALUE;
             for (int shard = 0; shard < claims.length; shard++) {
-                if (now - roseAt[shard] >= STALLED_TICKS) {
-                    stalled.add(shard);
-                } else {
+                if (!excepted.get(shard)) {
                     least = Math.min(least, claims[shard]);
                 }
             }
-            horizon = least == Long.MAX_VALUE ? Horizon.NONE : new Horizon(least, stalled);
+            horizon = least == Long.MAX_VALUE ? Horizon.NONE : new Horizon(least, ShardSets.of(excepted));
         }
         return horizon;
+    }
+
+    /** Any exceptions give a true horizon. Stale ones only make it pass less. */
+    private void reviewExceptions() {
+        BitSet stalled = new BitSet();
+        for (int shard = 0; shard < claims.length; shard++) {
+            if (now - roseAt[shard] >= STALLED_TICKS) {
+                stalled.set(shard);
+            }
+        }
+        if (!stalled.equals(excepted)
+                && (stalled.cardinality() < MANY_EXCEPTED || now - exceptedAt >= MANY_EXCEPTED_TICKS)) {
+            excepted = stalled;
+            exceptedAt = now;
+        }
     }
 }

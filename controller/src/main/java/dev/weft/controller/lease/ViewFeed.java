@@ -29,7 +29,11 @@ final class ViewFeed {
     /** Once a member has been sent this much, it gets nothing more until it has read it. */
     private static final int LARGE_BYTES = 8 << 10;
 
-    private static final int WINDOW_BYTES = 8 << 20;
+    private static final int LEAST_WINDOW_BYTES = 8 << 20;
+
+    /** A receipt comes once the view has been applied, which takes longer in a larger cluster. */
+    private static final long WINDOW_BYTES_PER_MEMBER = 8 << 10;
+
     private static final int BYTES_PER_TURN = 1 << 20;
 
     /** A member that is silent for this long holds back no other. */
@@ -223,7 +227,11 @@ final class ViewFeed {
     }
 
     private boolean hasRoom() {
-        return unconfirmedBytes < WINDOW_BYTES && sentInTurn < BYTES_PER_TURN;
+        return isWindowOpen() && sentInTurn < BYTES_PER_TURN;
+    }
+
+    private boolean isWindowOpen() {
+        return unconfirmedBytes < Math.max(LEAST_WINDOW_BYTES, WINDOW_BYTES_PER_MEMBER * tied.size());
     }
 
     private void pushLater() {
@@ -243,7 +251,7 @@ final class ViewFeed {
                 send(state, session, update);
             }
         }
-        if (unconfirmedBytes < WINDOW_BYTES) {
+        if (isWindowOpen()) {
             pushLater();
         }
     }

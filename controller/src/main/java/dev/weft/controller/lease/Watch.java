@@ -13,6 +13,7 @@ import dev.weft.placement.Location;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -269,12 +270,12 @@ final class Watch {
 
     synchronized SuspicionReport suspicionReport(ClusterState state) {
         boolean forgottenMayRun = loop.nanoTime() - forgottenGrantsAt < Timing.LEASE_WAIT;
-        List<Long> leased = forgottenMayRun
-                ? List.copyOf(state.leaseWaits().keySet())
+        Set<Long> leased = forgottenMayRun
+                ? new LinkedHashSet<>(state.leaseWaits().keySet())
                 : granted.values().stream()
                         .map(Granted::incarnation)
                         .filter(state.leaseWaits()::containsKey)
-                        .toList();
+                        .collect(Collectors.toCollection(LinkedHashSet::new));
         return new SuspicionReport(state.view().epoch(), silentFor(QUIET_TICKS), silent(state), lapsed(), leased);
     }
 

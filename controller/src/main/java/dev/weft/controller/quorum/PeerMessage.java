@@ -11,7 +11,9 @@ import dev.weft.placement.Location;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import dev.weft.wire.Writable;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** What controllers send each other, outside the log. Tags follow those of {@link ToController}, on the same port. */
 public sealed interface PeerMessage extends Writable {
@@ -107,9 +109,9 @@ public sealed interface PeerMessage extends Writable {
      * @param lapsed members that it hears, and that say that no majority answers them
      * @param leased evicted members whose last grant from it may not have run out
      */
-    record SuspicionReport(long epoch, List<Long> quiet, List<Long> silent, List<Long> lapsed, List<Long> leased)
+    record SuspicionReport(long epoch, List<Long> quiet, List<Long> silent, List<Long> lapsed, Set<Long> leased)
             implements Writable {
-        public static final SuspicionReport NONE = new SuspicionReport(0, List.of(), List.of(), List.of(), List.of());
+        public static final SuspicionReport NONE = new SuspicionReport(0, List.of(), List.of(), List.of(), Set.of());
 
         static SuspicionReport read(In in) {
             return new SuspicionReport(
@@ -117,7 +119,7 @@ public sealed interface PeerMessage extends Writable {
                     Encodings.numbers(in),
                     Encodings.numbers(in),
                     Encodings.numbers(in),
-                    Encodings.numbers(in));
+                    new LinkedHashSet<>(Encodings.numbers(in)));
         }
 
         @Override

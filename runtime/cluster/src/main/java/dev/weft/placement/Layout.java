@@ -176,7 +176,18 @@ public final class Layout implements ShardMap {
 
     /** In how many domains of that kind some of those nodes are. */
     public long count(Domain domain, IntList ids, Predicate<Node> which) {
-        return domain.count(ids.intStream().mapToObj(this::node).toList(), which);
+        // A status asks this of every shard, so it makes no set.
+        int count = 0;
+        for (int i = 0; i < ids.size(); i++) {
+            Node node = nodes[ids.getInt(i)];
+            boolean isNew = which.test(node) && !domain.of(node).isEmpty();
+            for (int earlier = 0; isNew && earlier < i; earlier++) {
+                Node other = nodes[ids.getInt(earlier)];
+                isNew = !which.test(other) || !domain.isShared(node, other);
+            }
+            count += isNew ? 1 : 0;
+        }
+        return count;
     }
 
     /** What the two disks of a save by those voters must differ in. A save makes do with one machine, but not with one zone. */

@@ -24,6 +24,11 @@ interface ByteStream {
 
     void write(byte[] bytes, int length) throws IOException;
 
+    /** Whether this end has spent work on a handshake of the stream's own. */
+    default boolean hasBegunHandshake() {
+        return false;
+    }
+
     /** Frees what it holds. The socket is left to its owner. */
     default void close() {}
 

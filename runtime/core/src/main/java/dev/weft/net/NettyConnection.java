@@ -105,6 +105,10 @@ final class NettyConnection implements Network.Connection, TcpSocket.Listener, B
         return state == State.CLOSED;
     }
 
+    boolean isBeingAnswered() {
+        return stream != null && stream.hasBegunHandshake();
+    }
+
     Out takeFrames() {
         Out taken = Objects.requireNonNull(frames);
         frames = null;

@@ -29,7 +29,7 @@ import org.slf4j.Logger;
 public final class NettyNetwork implements Network {
     private static final Logger LOG = LoopLog.of(NettyNetwork.class);
 
-    private static final int MAX_UNPROVEN = Descriptors.forHandshakes(2_048);
+    private static final int LEAST_ROOM_FOR_UNPROVEN = 2_048;
     private static final long REFUSAL_LOG_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** From Linux's errno.h. Netty has no constant for it. */
@@ -46,6 +46,7 @@ public final class NettyNetwork implements Network {
             pool("weft-resolver", 4),
             System::nanoTime);
     private final TlsWorkers tlsWorkers;
+    private final int mostUnproven;
 
     /** Accepted connections still in their handshake, oldest first. Only in the loop's turn. */
     private final LinkedHashSet<NettyConnection> unproven = new LinkedHashSet<>();
@@ -58,6 +59,13 @@ public final class NettyNetwork implements Network {
     private long refusals;
 
     public NettyNetwork(CarrierLoop loop, ClusterConfig config) {
+        // Every member may dial a controller twice at one moment, and a cluster has eight shards for each node that it
+        // may grow to.
+        this(loop, config, Descriptors.forHandshakes(Math.max(LEAST_ROOM_FOR_UNPROVEN, config.shards() / 2)));
+    }
+
+    NettyNetwork(CarrierLoop loop, ClusterConfig config, int mostUnproven) {
+        this.mostUnproven = mostUnproven;
         this.loop = loop;
         this.credentials = config.credentials();
         this.keys = new Handshake.Keys(config);
@@ -148,13 +156,25 @@ public final class NettyNetwork implements Network {
     }
 
     private void admit(int descriptor) throws IOException {
-        if (unproven.size() >= MAX_UNPROVEN) {
-            unproven.getFirst().broke(MISMATCH + "too many connections are in their handshake");
+        if (unproven.size() >= mostUnproven) {
+            leastPromising().broke(MISMATCH + "too many connections are in their handshake");
         }
         NettyConnection connection = new NettyConnection(this, loop, null);
         TcpSocket socket = TcpSocket.accepted(descriptor, loop.poller(), buffers, connection);
         unproven.add(connection);
         connection.attach(socket, false);
+    }
+
+    /**
+     * The oldest are also the first to be served. If a crowd pushed out the handshakes that have begun, none would end. Those are spared only
+     * in the older half, or strangers who begin one and stop would keep every newcomer out.
+     */
+    private NettyConnection leastPromising() {
+        return unproven.stream()
+                .limit(mostUnproven / 2)
+                .filter(connection -> !connection.isBeingAnswered())
+                .findFirst()
+                .orElseGet(unproven::getFirst);
     }
 
     private Tls tls() {

@@ -42,6 +42,8 @@ final class TlsStream implements ByteStream {
     /** Changes in the loop's turn. A worker reads it, to skip a step that nobody waits for any more. */
     private volatile State state = State.WAITING;
 
+    private volatile boolean hasBegun;
+
     /** Set once the stream is READY. */
     private @Nullable SSLEngine engine;
 
@@ -105,6 +107,11 @@ final class TlsStream implements ByteStream {
     }
 
     @Override
+    public boolean hasBegunHandshake() {
+        return hasBegun;
+    }
+
+    @Override
     public void close() {
         if (state != State.SHAKING && state != State.CLOSED) {
             handshake.releaseEngine();
@@ -135,6 +142,7 @@ final class TlsStream implements ByteStream {
                 dialler || handshake.hasAnswered(),
                 () -> {
                     if (state != State.CLOSED) {
+                        hasBegun = true;
                         handshake.step(records);
                     }
                 },

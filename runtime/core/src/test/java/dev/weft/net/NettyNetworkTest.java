@@ -2,6 +2,7 @@ package dev.weft.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.weft.config.ClusterConfig;
 import dev.weft.loop.CarrierLoop;
@@ -18,6 +19,7 @@ import java.net.NetworkInterface;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -33,6 +35,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
@@ -83,6 +87,36 @@ class NettyNetworkTest {
         }
         for (int i = 0; i < clients.size(); i++) {
             assertThat(clients.get(i).frames.take()).containsExactly(i);
+        }
+    }
+
+    @Test
+    void aCrowdOfNewcomersDoesNotPushOutAHandshakeThatHasBegun() throws Exception {
+        Address server = new NettyNetwork(serverLoop, CLUSTER, 4).listen(new Address(ownHost(), 0));
+        SSLEngine engine = SSLContext.getDefault().createSSLEngine();
+        engine.setUseClientMode(true);
+        ByteBuffer hello = ByteBuffer.allocate(1 << 16);
+        engine.wrap(ByteBuffer.allocate(0), hello);
+        List<Socket> crowd = new ArrayList<>();
+        long start = System.nanoTime();
+        try (Socket begun = new Socket(server.host(), server.port())) {
+            begun.getOutputStream().write(hello.array(), 0, hello.position());
+            int first = begun.getInputStream().read();
+            while (crowd.size() < 12) {
+                crowd.add(new Socket(server.host(), server.port()));
+            }
+            assertThat(crowd.get(7).getInputStream().read()).isEqualTo(-1);
+            begun.setSoTimeout(100);
+            Throwable stillOpen = catchThrowable(begun.getInputStream()::readAllBytes);
+            // Any handshake is ended after 5 s.
+            if (System.nanoTime() - start < TimeUnit.SECONDS.toNanos(5)) {
+                assertThat(first).isNotNegative();
+                assertThat(stillOpen).isInstanceOf(SocketTimeoutException.class);
+            }
+        } finally {
+            for (Socket socket : crowd) {
+                socket.close();
+            }
         }
     }
 

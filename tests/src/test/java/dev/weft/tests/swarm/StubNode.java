@@ -58,7 +58,13 @@ final class StubNode implements Membership.Listener, NodeMemory {
         this.loop = loop;
         String machine = "m" + index / Swarm.NODES_PER_MACHINE;
         Profile profile = new Profile(
-                machine + "-" + index % Swarm.NODES_PER_MACHINE, machine, "", true, address, "app", new ProcessId(machine, index + 1L, 0));
+                machine + "-" + index % Swarm.NODES_PER_MACHINE,
+                machine,
+                "",
+                true,
+                address,
+                "app",
+                new ProcessId(machine, index + 1L, 0));
         client = new MembershipClient(loop, network, leasePath, swarm.controllers(), profile, this, _ -> false, random);
         client.listen(this);
         client.claimFrom(() -> led.intStream()

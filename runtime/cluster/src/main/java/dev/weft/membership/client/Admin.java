@@ -4,6 +4,8 @@ import dev.weft.config.ClusterConfig;
 import dev.weft.loop.CarrierLoop;
 import dev.weft.membership.Restoration;
 import dev.weft.membership.Timing;
+import dev.weft.membership.client.AdminLines.Reply;
+import dev.weft.membership.client.AdminLines.Round;
 import dev.weft.membership.protocol.ClusterStatus;
 import dev.weft.membership.protocol.ClusterView;
 import dev.weft.membership.protocol.Encodings;
@@ -13,20 +15,15 @@ import dev.weft.membership.protocol.ToController.Ask.Verb;
 import dev.weft.model.Address;
 import dev.weft.model.ThreadId;
 import dev.weft.net.NettyNetwork;
-import dev.weft.net.Network;
 import dev.weft.wire.In;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A blocking client of the controllers, for tools. It is not a member and holds no lease. Every method keeps trying
@@ -41,13 +38,13 @@ public final class Admin implements AutoCloseable {
     private static final long PAUSE_PER_MEMBER = 2 * Timing.MILLI;
 
     private final CarrierLoop loop;
-    private final Network network;
+    private final AdminLines lines;
     private final List<Address> controllers;
 
     private Admin(ClusterConfig config) {
         loop = CarrierLoop.start(bug -> {}); // it is logged, and calls then run into their limits
-        network = new NettyNetwork(loop, config);
         controllers = config.controllers();
+        lines = new AdminLines(loop, new NettyNetwork(loop, config), controllers);
     }
 
     /** Opens no connection yet, so it does not fail when the cluster is down. */
@@ -58,6 +55,11 @@ public final class Admin implements AutoCloseable {
     /** The leader's account, or if it does not answer, another controller's. */
     public ClusterStatus status(Duration limit) {
         return survey(deadline(limit)).status;
+    }
+
+    /** The same {@linkplain ClusterStatus#about about} those nodes only. Its cost does not grow with the cluster. */
+    public ClusterStatus statusOf(List<String> nodes, Duration limit) {
+        return survey(new Ask(Verb.STATUS_OF_NODES, String.join("\n", nodes), ""), deadline(limit)).status;
     }
 
     public ClusterStatus awaitReady(Duration limit) {
@@ -119,7 +121,7 @@ public final class Admin implements AutoCloseable {
     public void goOnWithMajority(Duration limit) {
         long deadline = deadline(limit);
         for (Survey survey = survey(deadline); survey.status.leader() < 0; survey = survey(deadline)) {
-            try (Round round = new Round(List.of(survey.controller), new Ask(Verb.GO_ON_WITH_MAJORITY, "", ""))) {
+            try (Round round = lines.ask(List.of(survey.controller), new Ask(Verb.GO_ON_WITH_MAJORITY, "", ""))) {
                 var _ = round.next(LEADER_GRACE);
             }
             pauseOrFail(deadline, "the controllers did not go on: " + String.join("; ", survey.status.whyNotReady()));
@@ -152,11 +154,11 @@ public final class Admin implements AutoCloseable {
             Survey survey = survey(deadline);
             String trouble = String.join("; ", survey.status.whyNotReady());
             if (survey.status.leader() >= 0) {
-                try (Round round = new Round(List.of(survey.controller), ask)) {
+                try (Round round = lines.ask(List.of(survey.controller), ask)) {
                     Reply reply = round.next(Math.min(ATTEMPT, deadline - loop.nanoTime()));
-                    if (reply != null && reply.message instanceof FromController.Answer answer) {
+                    if (reply != null && reply.message() instanceof FromController.Answer answer) {
                         return answer.body();
-                    } else if (reply != null && reply.message instanceof FromController.Refuse refusal) {
+                    } else if (reply != null && reply.message() instanceof FromController.Refuse refusal) {
                         throw new AdminException(refusal.reason());
                     }
                     trouble = "no confirmation came, so it may yet take effect; check the cluster's status";
@@ -167,22 +169,26 @@ public final class Admin implements AutoCloseable {
     }
 
     private Survey survey(long deadline) {
+        return survey(new Ask(Verb.STATUS, "", ""), deadline);
+    }
+
+    private Survey survey(Ask question, long deadline) {
         List<Integer> all = IntStream.range(0, controllers.size()).boxed().toList();
         while (true) {
             Survey best = null;
             List<String> troubles = new ArrayList<>(Collections.nCopies(all.size(), "no answer"));
-            try (Round round = new Round(all, new Ask(Verb.STATUS, "", ""))) {
+            try (Round round = lines.ask(all, question)) {
                 long end = loop.nanoTime() + Math.clamp(deadline - loop.nanoTime(), LEADER_GRACE, ATTEMPT);
                 for (Reply reply; (reply = round.next(end - loop.nanoTime())) != null; ) {
-                    if (reply.message instanceof FromController.Answer answer) {
-                        Survey survey = new Survey(reply.controller, ClusterStatus.read(new In(answer.body())));
+                    if (reply.message() instanceof FromController.Answer answer) {
+                        Survey survey = new Survey(reply.controller(), ClusterStatus.read(new In(answer.body())));
                         if (survey.status.leader() == survey.controller) {
                             return survey;
                         }
                         best = best == null || survey.status.epoch() > best.status.epoch() ? survey : best;
                         end = loop.nanoTime() + LEADER_GRACE;
-                    } else if (reply.message instanceof FromController.Wait wait) {
-                        troubles.set(reply.controller, wait.reason());
+                    } else if (reply.message() instanceof FromController.Wait wait) {
+                        troubles.set(reply.controller(), wait.reason());
                     }
                 }
             }
@@ -215,60 +221,4 @@ public final class Admin implements AutoCloseable {
     }
 
     private record Survey(int controller, ClusterStatus status) {}
-
-    /** A connection that ends without an answer is a {@code Wait} with the reason. */
-    private record Reply(int controller, FromController message) {}
-
-    /** One request to some controllers, each on a connection of its own. */
-    private final class Round implements AutoCloseable {
-        private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
-        private final List<Network.Connection> connections = new ArrayList<>();
-        private int due;
-
-        Round(List<Integer> indexes, Ask ask) {
-            due = indexes.size();
-            loop.execute(() -> indexes.forEach(index -> {
-                connections.add(network.connect(controllers.get(index), new ReplyReceiver(index)));
-                connections.getLast().send(ask);
-            }));
-        }
-
-        /** Null once all have replied, or the time is up. */
-        @Nullable
-        Reply next(long nanos) {
-            try {
-                return due-- > 0 ? replies.poll(nanos, TimeUnit.NANOSECONDS) : null;
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw new AdminException("interrupted while waiting for the controllers");
-            }
-        }
-
-        @Override
-        public void close() {
-            loop.execute(() -> connections.forEach(Network.Connection::close));
-        }
-
-        private final class ReplyReceiver implements Network.Receiver {
-            private final int controller;
-
-            ReplyReceiver(int controller) {
-                this.controller = controller;
-            }
-
-            @Override
-            public void received(In frame) {
-                try {
-                    replies.add(new Reply(controller, FromController.read(frame)));
-                } catch (IllegalArgumentException e) {
-                    closed(String.valueOf(e.getMessage()));
-                }
-            }
-
-            @Override
-            public void closed(String reason) {
-                replies.add(new Reply(controller, new FromController.Wait(reason)));
-            }
-        }
-    }
 }

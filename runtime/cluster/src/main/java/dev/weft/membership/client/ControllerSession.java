@@ -27,6 +27,15 @@ final class ControllerSession {
     /** The leader needs about this long to send a small change to one member, so that one is not late sooner. */
     private static final long PUSH_NANOS_PER_MEMBER = 50_000;
 
+    /** A member that has waited this long for a change stands in the leader's queue. Each then also asks one that its number picks, so all share the work. */
+    private static final long QUEUED_NANOS = 750 * Timing.MILLI;
+
+    /** Among fewer, that queue is short, and a late view has another cause. */
+    private static final int QUEUEING_MEMBERS = 256;
+
+    /** While a barrier is open, every member repeats its reports. So the leader gets at most 4,000 repeats a second. */
+    private static final long REPEAT_NANOS_PER_MEMBER = 250_000;
+
     /** Nothing else may be sent to a follower for days, and a firewall forgets an idle connection. */
     private static final long CHECK_NANOS = 30_000 * Timing.MILLI;
 
@@ -53,6 +62,8 @@ final class ControllerSession {
     private ClusterView view = ClusterView.EMPTY;
     private int level = Levels.OWN.oldest();
     private long wantedEpoch;
+    private long behindSince;
+    private long repeatedAt;
     private long checkedAt;
     private boolean ended;
 
@@ -66,6 +77,8 @@ final class ControllerSession {
         number = self.number();
         wantedEpoch = number;
         checkedAt = loop.nanoTime();
+        behindSince = checkedAt;
+        repeatedAt = checkedAt;
         clocks = new ControllerClocks(controllers.size());
         requests =
                 new PendingRequests(loop, this::sendToBest, () -> view.shards().isAnyClosed());
@@ -100,6 +113,11 @@ final class ControllerSession {
             checkedAt = loop.nanoTime();
             controllers.forEach(this::check);
         }
+        if (loop.nanoTime() - repeatedAt + Timing.RETRY
+                < REPEAT_NANOS_PER_MEMBER * view.members().size()) {
+            return;
+        }
+        repeatedAt = loop.nanoTime();
         if (!isSettled()) {
             insist();
         }
@@ -129,6 +147,9 @@ final class ControllerSession {
     void catchUp(long epoch) {
         if (epoch <= view.epoch() || epoch <= wantedEpoch) {
             return;
+        }
+        if (wantedEpoch <= view.epoch()) {
+            behindSince = loop.nanoTime();
         }
         wantedEpoch = epoch;
         if (view != ClusterView.EMPTY) {
@@ -177,7 +198,18 @@ final class ControllerSession {
         }
         ControllerConnection asked = source == null ? best() : source;
         source = view == ClusterView.EMPTY ? asked : null;
-        asked.request(new ToController.Follow(self, view.epoch(), wantedEpoch, true));
+        var follow = new ToController.Follow(self, view.epoch(), wantedEpoch, true);
+        asked.request(follow);
+        ControllerConnection own = controllers.get((int) (number % controllers.size()));
+        if (isQueued() && own != asked) {
+            own.request(follow);
+        }
+    }
+
+    private boolean isQueued() {
+        return view.members().size() >= QUEUEING_MEMBERS
+                && wantedEpoch > view.epoch()
+                && loop.nanoTime() - behindSince >= QUEUED_NANOS;
     }
 
     private ControllerConnection best() {
@@ -216,9 +248,11 @@ final class ControllerSession {
             owner.evicted(next.describeGone(number));
             return;
         }
-        boolean isFirst = view == ClusterView.EMPTY;
+        // The other controllers must hear of it, or they would send the same.
+        boolean isNews = view == ClusterView.EMPTY || isQueued();
         view = next;
-        if (isFirst) {
+        behindSince = loop.nanoTime();
+        if (isNews) {
             source = null;
             controllers.forEach(controller -> follow(controller, 0));
         }

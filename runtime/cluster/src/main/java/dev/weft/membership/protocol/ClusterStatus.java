@@ -85,6 +85,29 @@ public record ClusterStatus(
                 + Health.listed(shardsThatMayLackWrites));
     }
 
+    /** With only those members and absent nodes, and no other list that grows with the cluster. */
+    public ClusterStatus about(List<MemberInfo> someMembers, List<AbsentNode> someAbsent) {
+        return new ClusterStatus(
+                whyNotReady,
+                unfitNodes,
+                level,
+                epoch,
+                fenceEpoch,
+                stableEpoch,
+                leader,
+                controllers,
+                someMembers,
+                someAbsent,
+                shards,
+                shardsServed,
+                shardsFullyCopied,
+                IntList.of(),
+                zones,
+                whyZoneLossHurts,
+                List.of(),
+                List.of());
+    }
+
     public static ClusterStatus read(In in) {
         return new ClusterStatus(
                 Encodings.list(in, In::string),

@@ -222,7 +222,7 @@ public sealed interface ToController extends Writable {
         }
     }
 
-    /** A tool's request, one to a connection. The subject is a node's name, an incarnation, a thread's ID, a level or a restore's step. */
+    /** A tool's request, one at a time on a connection. The subject is a node's name, an incarnation, a thread's ID, a level or a restore's step. */
     record Ask(Verb verb, String subject, String reason) implements ToController {
         /** The order is part of the wire format. */
         public enum Verb {
@@ -237,7 +237,9 @@ public sealed interface ToController extends Writable {
             /** Needs no leader: it lets a majority of the controllers choose one without the others. */
             GO_ON_WITH_MAJORITY,
             RAISE_LEVEL,
-            PREPARE_STOP;
+            PREPARE_STOP,
+            /** The subject has a line for each node; see {@link ClusterStatus#about}. */
+            STATUS_OF_NODES;
 
             static Verb of(int ordinal) {
                 if (ordinal >= values().length) {

@@ -54,7 +54,6 @@ class CrowdsTest {
         world.random.nextBytes(noise);
         nodes.forEach(node -> node.host.readingMillis = 400);
         long epoch = cluster.status().epoch();
-        World.Host leader = cluster.leader();
         List<Long> before =
                 cluster.controllers.stream().map(host -> host.bytesSent).toList();
         ask(new Ask(

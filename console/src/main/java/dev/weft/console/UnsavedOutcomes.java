@@ -1,7 +1,9 @@
 package dev.weft.console;
 
+import dev.weft.wire.Bytes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
@@ -39,9 +41,10 @@ final class UnsavedOutcomes {
         }
         try {
             Path file = write(outcome);
+            int checksum = Bytes.checksum(outcome);
             return saver -> {
                 room.acquireUninterruptibly(chars);
-                inRoom(chars, () -> saver.accept(takeBack(file)));
+                inRoom(chars, () -> saver.accept(takeBack(file, checksum)));
             };
         } catch (IOException e) {
             String lost =
@@ -68,11 +71,14 @@ final class UnsavedOutcomes {
         }
     }
 
-    private static String takeBack(Path file) {
+    private static String takeBack(Path file, int checksum) {
         try {
-            String outcome = Files.readString(file);
+            byte[] outcome = Files.readAllBytes(file);
             Files.delete(file);
-            return outcome;
+            if (Bytes.checksum(outcome) != checksum) {
+                throw new IOException(file + " is damaged");
+            }
+            return new String(outcome, StandardCharsets.UTF_8);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,10 +1,14 @@
 package dev.weft.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,6 +28,19 @@ class UnsavedOutcomesTest {
         second.saveWith(saved::add);
         assertThat(saved).containsExactly(LARGE, LARGE);
         assertThat(folder).isEmptyDirectory();
+    }
+
+    @Test
+    void aDamagedFileGivesNoOtherResult(@TempDir Path folder) throws IOException {
+        UnsavedOutcomes outcomes = new UnsavedOutcomes(0, folder);
+        UnsavedOutcomes.Kept first = outcomes.keep(LARGE);
+        UnsavedOutcomes.Kept second = outcomes.keep(LARGE);
+        try (Stream<Path> files = Files.list(folder)) {
+            Files.writeString(files.findAny().orElseThrow(), LARGE.replace("xx", "xy"));
+        }
+        first.saveWith(_ -> {});
+        assertThatThrownBy(() -> second.saveWith(saved::add)).hasMessageContaining("is damaged");
+        assertThat(saved).isEmpty();
     }
 
     @Test

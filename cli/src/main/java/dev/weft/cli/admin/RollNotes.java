@@ -1,9 +1,8 @@
 package dev.weft.cli.admin;
 
 import com.google.gson.Gson;
-import com.google.gson.JsonParseException;
 import dev.weft.cli.common.Console;
-import dev.weft.config.PrivateFiles;
+import dev.weft.config.SealedText;
 import dev.weft.local.UserError;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,7 +18,8 @@ import java.util.TreeSet;
 
 /** How far {@code weft roll} has come. Each step is noted in the cluster's folder before it is taken, so that another run can go on from there. */
 final class RollNotes {
-    private static final String FILE = "roll.json";
+    private static final String FILE = "roll.notes";
+    private static final SealedText FORMAT = new SealedText(1, _ -> false);
 
     /** A run that comes later than this is taken for another deploy. To roll a machine twice only costs time. */
     private static final Duration KEPT = Duration.ofHours(1);
@@ -43,10 +43,7 @@ final class RollNotes {
         this.dir = dir;
         file = dir.resolve(FILE);
         try {
-            Stored stored = new Gson().fromJson(Files.readString(file), Stored.class);
-            if (stored == null || stored.done == null || stored.away == null) {
-                throw new JsonParseException("it lacks a part");
-            }
+            Stored stored = new Gson().fromJson(FORMAT.read(file), Stored.class);
             boolean isRecent =
                     Duration.ofMillis(clock.millis() - stored.atMillis).abs().compareTo(KEPT) < 0;
             if (isRecent && command.equals(stored.command)) {
@@ -58,7 +55,7 @@ final class RollNotes {
             away.putAll(stored.away);
         } catch (NoSuchFileException _) {
             // No roll is under way.
-        } catch (IOException | JsonParseException e) {
+        } catch (IOException e) {
             throw new UserError(
                     "cannot read " + file + " (" + e.getMessage() + "); delete it to roll every machine", e);
         }
@@ -105,7 +102,7 @@ final class RollNotes {
 
     private void save() {
         try {
-            PrivateFiles.replace(file, new Gson().toJson(new Stored(command, clock.millis(), done, away)));
+            FORMAT.write(file, new Gson().toJson(new Stored(command, clock.millis(), done, away)));
         } catch (IOException e) {
             throw RollTurn.unwritable(dir, e);
         }

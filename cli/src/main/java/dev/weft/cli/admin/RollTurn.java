@@ -2,6 +2,7 @@ package dev.weft.cli.admin;
 
 import dev.weft.cli.common.Console;
 import dev.weft.config.PrivateFiles;
+import dev.weft.config.SealedText;
 import dev.weft.local.LocalCluster;
 import dev.weft.local.UserError;
 import dev.weft.membership.client.Admin;
@@ -25,6 +26,7 @@ public final class RollTurn implements AutoCloseable {
     private static final Duration POLL = Duration.ofMillis(100);
     private static final String LOCK = "roll.lock";
     private static final String DRAINED = "roll.drained";
+    private static final SealedText FORMAT = new SealedText(2, text -> text.matches("node-[0-9]+"));
 
     private final LocalCluster cluster;
     private final FileChannel lock;
@@ -82,7 +84,7 @@ public final class RollTurn implements AutoCloseable {
 
     void beforeDraining(String node) {
         try {
-            PrivateFiles.replace(cluster.dir().resolve(DRAINED), node);
+            FORMAT.write(cluster.dir().resolve(DRAINED), node);
         } catch (IOException e) {
             throw unwritable(cluster.dir(), e);
         }
@@ -107,9 +109,14 @@ public final class RollTurn implements AutoCloseable {
 
     private static Optional<String> drained(Path dir) {
         try {
-            return Optional.of(Files.readString(dir.resolve(DRAINED)));
+            return Optional.of(FORMAT.read(dir.resolve(DRAINED)));
         } catch (NoSuchFileException e) {
             return Optional.empty();
+        } catch (SealedText.DamagedException e) {
+            throw new UserError(
+                    e.getMessage()
+                            + "; delete it, and run `weft drain --cancel` on the node that a roll has left drained",
+                    e);
         } catch (IOException e) {
             throw new UserError("cannot read " + dir.resolve(DRAINED) + " (" + e + "); check its owner", e);
         }

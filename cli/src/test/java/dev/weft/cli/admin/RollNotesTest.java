@@ -1,7 +1,10 @@
 package dev.weft.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -29,5 +32,13 @@ class RollNotesTest {
             assertThat(other.done()).isEmpty();
             assertThat(other.away()).isEqualTo(Map.of("b", List.of("b-1")));
         }
+    }
+
+    @Test
+    void damageCannotMakeAMachinePassForDone() throws IOException {
+        notes("deploy 1", 100).isBack("a");
+        Path file = dir.resolve("roll.notes");
+        Files.writeString(file, Files.readString(file).replace("\"a\"", "\"c\""));
+        assertThatThrownBy(() -> notes("deploy 1", 101)).hasMessageContaining("roll.notes is damaged");
     }
 }

@@ -1,6 +1,7 @@
 package dev.weft.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,5 +21,18 @@ class FolderHomeTest {
         Files.copy(aside.resolve("local.home"), Files.createDirectory(yard).resolve("local.home"));
         assertThat(FolderHome.isCopy(yard)).isFalse();
         assertThat(FolderHome.isCopy(aside)).isTrue();
+    }
+
+    @Test
+    void anEarlierReleasesFileIsReadAndADamagedOneIsNamed(@TempDir Path parent) throws IOException {
+        Path yard = Files.createDirectory(parent.resolve("the yard [1], #2"));
+        Path file = yard.resolve("local.home");
+        FolderHome.claim(yard);
+        String sealed = Files.readString(file);
+        Files.writeString(file, sealed.substring(sealed.indexOf('\n') + 1));
+        assertThat(FolderHome.isCopy(yard)).isFalse();
+
+        Files.writeString(file, sealed.replace("yard", "yarn"));
+        assertThatThrownBy(() -> FolderHome.isCopy(yard)).hasMessageContaining("local.home is damaged; delete it");
     }
 }

@@ -3,7 +3,7 @@ package dev.weft.objects;
 import dev.weft.RefusedError;
 import dev.weft.Shared;
 import dev.weft.claims.Claim;
-import dev.weft.config.PrivateFiles;
+import dev.weft.config.SealedText;
 import dev.weft.objects.shared.SharedType;
 import dev.weft.thread.api.Threads;
 import dev.weft.values.naming.FormerNames;
@@ -11,8 +11,8 @@ import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -23,8 +23,11 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.ToIntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The shared classes that a node has run with, listed in its data folder. It tells a renamed class from a new one: while
@@ -32,19 +35,29 @@ import org.jspecify.annotations.Nullable;
  * where its caller expects the saved one.
  *
  * <p>Invariant: the list has every class that the node has run with, but for those found to be gone and empty. A node that
- * has missed a release, or began on an empty folder, learns the rest from the other nodes' lists.
+ * has missed a release, or began on an empty folder or a damaged list, learns the rest from the other nodes' lists.
  */
 public final class KnownClasses {
     public static final KnownClasses NONE =
-            new KnownClasses(null, ClassLoader.getPlatformClassLoader(), Map.of(), Map.of());
+            new KnownClasses(null, ClassLoader.getPlatformClassLoader(), false, Map.of());
+
+    private static final Logger log = LoggerFactory.getLogger(KnownClasses.class);
 
     private static final String FILE = "classes";
+
+    /** Versions 1 and 2 had only names, so damage shows there only where it makes one impossible. */
+    private static final SealedText FORMAT = new SealedText(3, text -> !text.contains("# f") && !text.contains(", c"));
+
+    /** What the JVM allows, but for control characters and bytes that were no UTF-8. */
+    private static final Pattern POSSIBLE_NAME = Pattern.compile("[^;\\[/\\p{Cntrl}\\x{FFFD}]+");
 
     /** Comes before the name of a class that is gone, or that has come while another was gone. */
     private static final String IN_DOUBT = "?";
 
     private final @Nullable Path file;
     private final ClassLoader loader;
+
+    /** Whether the list that it began with may have lacked any name. */
     private final boolean beganEmpty;
 
     /** What another node has listed, and which of those classes it does not have. */
@@ -54,17 +67,15 @@ public final class KnownClasses {
     private final Queue<Told> told = new ConcurrentLinkedQueue<>();
 
     /** Each stored name, and whether its class needs no check. Replaced, never changed. */
-    private volatile Map<String, Boolean> listed;
+    private volatile Map<String, Boolean> listed = Map.of();
 
     /** The listed names that no class is stored under, each with the class name that it stands for today. The same. */
     private volatile Map<String, String> gone;
 
-    private KnownClasses(
-            @Nullable Path file, ClassLoader loader, Map<String, Boolean> listed, Map<String, String> gone) {
+    private KnownClasses(@Nullable Path file, ClassLoader loader, boolean beganEmpty, Map<String, String> gone) {
         this.loader = loader;
-        this.beganEmpty = listed.isEmpty();
+        this.beganEmpty = beganEmpty;
         this.file = file;
-        this.listed = listed;
         this.gone = gone;
     }
 
@@ -79,6 +90,12 @@ public final class KnownClasses {
     public static KnownClasses open(Path folder, ClassLoader loader, List<String> storedNames) {
         Path file = folder.resolve(FILE);
         Map<String, Boolean> before = read(file);
+        boolean isDamaged = before.keySet().removeIf(name -> !isPossible(name));
+        if (isDamaged) {
+            log.warn(
+                    "{} has names that no class can have; they are dropped, and the other nodes' lists fill the gaps",
+                    file);
+        }
         Map<String, String> gone = new TreeMap<>();
         SortedMap<String, Boolean> now = new TreeMap<>(before);
         for (String name : before.keySet()) {
@@ -88,7 +105,7 @@ public final class KnownClasses {
             }
         }
         storedNames.forEach(name -> now.merge(name, gone.isEmpty(), Boolean::logicalOr));
-        KnownClasses known = new KnownClasses(file, loader, before, gone);
+        KnownClasses known = new KnownClasses(file, loader, isDamaged || before.isEmpty(), gone);
         known.list(now);
         return known;
     }
@@ -96,15 +113,22 @@ public final class KnownClasses {
     private static Map<String, Boolean> read(Path file) {
         Map<String, Boolean> listed = new TreeMap<>();
         try {
-            String text = Files.exists(file) ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8) : "";
-            for (String line : text.lines().toList()) {
+            for (String line : FORMAT.read(file).lines().toList()) {
                 boolean inDoubt = line.startsWith(IN_DOUBT);
                 listed.put(inDoubt ? line.substring(IN_DOUBT.length()) : line, !inDoubt);
             }
+        } catch (NoSuchFileException _) {
+            // The folder is new.
+        } catch (AccessDeniedException e) {
+            throw new UncheckedIOException("this user may not read " + file, e);
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot read " + file + ": " + e.getMessage(), e);
+            log.warn("{} cannot be used ({}); the list is learnt anew from the other nodes", file, e.getMessage());
         }
         return listed;
+    }
+
+    private static boolean isPossible(String name) {
+        return POSSIBLE_NAME.matcher(name).matches();
     }
 
     static boolean isStoredName(String name, ClassLoader loader) {
@@ -133,6 +157,7 @@ public final class KnownClasses {
                 other.gone.add(name);
             }
         }
+        other.listed.keySet().removeIf(name -> !isPossible(name));
         return file != null && !listed.keySet().containsAll(other.listed.keySet()) && told.add(other);
     }
 
@@ -240,13 +265,12 @@ public final class KnownClasses {
     }
 
     private void list(SortedMap<String, Boolean> now) {
-        if (file != null && !now.equals(listed)) {
+        String text = now.entrySet().stream()
+                .map(entry -> (entry.getValue() ? "" : IN_DOUBT) + entry.getKey())
+                .collect(Collectors.joining("\n"));
+        if (file != null && !now.equals(listed) && !FORMAT.holds(file, text)) {
             try {
-                PrivateFiles.replace(
-                        file,
-                        now.entrySet().stream()
-                                .map(entry -> (entry.getValue() ? "" : IN_DOUBT) + entry.getKey())
-                                .collect(Collectors.joining("\n")));
+                FORMAT.write(file, text);
             } catch (IOException e) {
                 throw new UncheckedIOException("cannot write " + file + ": " + e.getMessage(), e);
             }

@@ -120,7 +120,51 @@ class KnownClassesTest {
     void aClassThatIsGoneAndEmptyIsForgotten() throws IOException {
         start(Unused.class, Ledger.class);
         construct(start(Ledger.class, Journal.class), Journal.class, Ledger.class);
-        assertThat(Files.readAllLines(folder.resolve("classes")))
-                .containsExactly(Journal.class.getName(), Ledger.class.getName());
+        assertThat(names(folder)).containsExactly(Journal.class.getName(), Ledger.class.getName());
+    }
+
+    @Test
+    void aListWithAnyDamagedByteIsLearntAnew() throws IOException {
+        start(Unused.class, Ledger.class);
+        KnownClasses other = start(Unused.class, Journal.class);
+        byte[] sound = Files.readAllBytes(folder.resolve("classes"));
+        for (int at = 0; at < sound.length; at++) {
+            byte[] damaged = sound.clone();
+            damaged[at] = (byte) (at % 2 == 0 ? 0 : sound[at] ^ 1);
+            Files.write(emptyFolder.resolve("classes"), damaged);
+            KnownClasses node = told(start(emptyFolder, Unused.class, Journal.class), other);
+            construct(node, Unused.class, Ledger.class);
+            assertThat(names(emptyFolder)).as("byte %d", at).isEqualTo(names(folder));
+        }
+    }
+
+    @Test
+    void anImpossibleNameInAnOldListIsDroppedAndTheOthersCount() throws IOException {
+        Files.write(folder.resolve("classes"), List.of("d\0v.weft.Relay", Ledger.class.getName()));
+        KnownClasses node = start(Journal.class);
+        assertThat(names(folder)).containsExactly("?" + Journal.class.getName(), "?" + Ledger.class.getName());
+        assertThatThrownBy(() -> construct(node, Journal.class, Ledger.class)).hasMessageContaining("Ledger is gone");
+    }
+
+    @Test
+    void anImpossibleNameFromAnotherNodeIsNotLearnt() {
+        KnownClasses node = start(Journal.class);
+        node.hear(new In(
+                new Out().string("d\0v.weft.Relay").bool(false).bool(true).toBytes()));
+        node.learn();
+        assertThat(node.isInDoubt()).isFalse();
+    }
+
+    @Test
+    void anOldListGetsItsChecksumAtTheNextStart() throws IOException {
+        Files.writeString(folder.resolve("classes"), Ledger.class.getName());
+        start(Ledger.class);
+        assertThat(folder.resolve("classes")).content().startsWith("# format 3, checksum ");
+    }
+
+    private static List<String> names(Path folder) throws IOException {
+        return Files.readAllLines(folder.resolve("classes")).stream()
+                .filter(line -> !line.startsWith("# format"))
+                .toList();
     }
 }

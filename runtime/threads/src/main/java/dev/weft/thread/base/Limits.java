@@ -21,6 +21,9 @@ public final class Limits {
 
     public static final long TICK_NANOS = 100 * MILLI;
 
+    /** A member that stands still for no longer than this does not know that it has been paused. */
+    public static final long UNNOTICED_PAUSE_NANOS = 3 * TICK_NANOS;
+
     /**
      * A call that faults hold up, or a save that does not end, fails its thread after this. With a tick and the grace,
      * under 5 s.

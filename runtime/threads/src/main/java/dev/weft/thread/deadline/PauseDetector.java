@@ -5,7 +5,7 @@ import dev.weft.thread.base.Limits;
 /** Tells from the lateness of a member's ticks whether its process has been paused, and whether it is short of CPU. */
 public final class PauseDetector {
     private static final long LATE_NANOS = Limits.TICK_NANOS + 50 * Limits.MILLI;
-    private static final long PAUSED_NANOS = 3 * Limits.TICK_NANOS;
+    private static final long PAUSED_NANOS = Limits.UNNOTICED_PAUSE_NANOS;
 
     /** A pause or a collection makes a tick or two slow. */
     private static final int SLOW_TICKS_OF_TEN = 3;

@@ -23,8 +23,8 @@ public class Progress {
     private static final long MOST_FOR_A_WAIT_NANOS = 200 * Limits.MILLI;
     private static final long LONG_WAIT_NANOS = 500 * Limits.MILLI;
 
-    /** A head that has just arrived looks busy, though it has not had its turn. */
-    private static final long LEAST_WORK_NANOS = 250 * Limits.MILLI;
+    /** A head that has just arrived looks busy, though it has not had its turn. So this outlasts a pause that goes unnoticed. */
+    private static final long LEAST_WORK_NANOS = Limits.UNNOTICED_PAUSE_NANOS + Limits.TICK_NANOS / 2;
 
     /** A segment that keeps waiting for service says so at each tick. */
     private static final long STALLED_NANOS = 3 * Limits.TICK_NANOS;

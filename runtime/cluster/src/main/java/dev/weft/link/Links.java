@@ -36,6 +36,9 @@ public interface Links {
         });
     }
 
+    /** What has been sent to the peer does not wait for the end of the batch, since it has a thread that others queue behind. */
+    default void hurry(long peer) {}
+
     /**
      * Opens connections to the nodes that joined earlier, in the background, so that no call waits for a handshake. Runs the
      * task once it has tried them all, unless the incarnation ends first.

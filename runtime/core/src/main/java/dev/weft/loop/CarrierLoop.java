@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * </ol>
  *
  * All but the ready threads is the loop's <b>turn</b>, which the leading carrier takes between them. The lead changes
- * only while a thread runs, so turns never overlap.
+ * only while a thread runs, so turns never overlap. A {@linkplain #glance glance} is a short turn in the middle of step 2.
  */
 public final class CarrierLoop implements Loop, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CarrierLoop.class);
@@ -51,7 +51,7 @@ public final class CarrierLoop implements Loop, AutoCloseable {
 
     private final Consumer<Throwable> onBug;
     private final LoopLock lock = new LoopLock();
-    private final Scheduler scheduler = new Scheduler(this::takeTurn, this::wake, lock, this::fail);
+    private final Scheduler scheduler = new Scheduler(this::takeTurn, this::glance, this::wake, lock, this::fail);
     private final Poller poller = new Poller(this::isIdle);
     private final Queue<Runnable> posted = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> outsiders = new ConcurrentLinkedQueue<>();
@@ -59,6 +59,7 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     private final Rhythm rhythm = new Rhythm(poller, scheduler, this::isIdle);
     private final TimerQueue timers = new TimerQueue();
     private final ArrayDeque<Runnable> batchEnd = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> urgentFlushes = new ArrayDeque<>();
     private final ArrayDeque<Output> outputs = new ArrayDeque<>();
     private final ArrayDeque<Output> collected = new ArrayDeque<>();
     private final AtomicBoolean failed = new AtomicBoolean();
@@ -165,10 +166,11 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     }
 
     @Override
-    public void expectUrgent() {
-        long now = heldNanos();
-        rhythm.expectUrgent(now);
-        scheduler.cutBatch(now);
+    public void sendUrgent(Runnable flush) {
+        rhythm.expectUrgent(heldNanos());
+        urgentFlushes.add(flush);
+        scheduler.glanceNow();
+        wake();
     }
 
     @Override
@@ -335,6 +337,34 @@ public final class CarrierLoop implements Loop, AutoCloseable {
         stop();
     }
 
+    /**
+     * Comes between two threads of a round, while threads that others queue behind come and go. It sends off those that have left, and takes in
+     * those that have come. So their hops wait for no batch, and the other threads keep theirs.
+     */
+    private void glance() {
+        poller.own();
+        try {
+            if (scheduler.takeGlanceAsked()) {
+                try (var _ = lock()) {
+                    runUrgentFlushes();
+                    collectOutputs();
+                }
+                writeOutputs();
+            }
+            if (!failed.get()) {
+                rhythm.glance();
+            }
+        } catch (Throwable e) {
+            fail(e);
+        }
+    }
+
+    private void runUrgentFlushes() {
+        for (Runnable task = urgentFlushes.poll(); task != null; task = urgentFlushes.poll()) {
+            guard(task);
+        }
+    }
+
     private void stop() {
         try {
             poller.close();
@@ -370,6 +400,7 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     }
 
     private void runBatchEndTasks() {
+        runUrgentFlushes();
         for (Runnable task = batchEnd.poll(); task != null; task = batchEnd.poll()) {
             guard(task);
         }

@@ -81,8 +81,13 @@ public interface Loop {
         });
     }
 
-    /** The caller, who holds the lock, has sent off a thread that others queue behind. The loop stays alert for it. */
-    default void expectUrgent() {}
+    /**
+     * The caller, who holds the lock, has sent off a thread that others queue behind. The task runs under the lock before the next ready thread,
+     * and what it sends is written at once. The loop then stays alert for more such threads.
+     */
+    default void sendUrgent(Runnable flush) {
+        atBatchEnd(flush);
+    }
 
     /** How far apart batches are being kept for want of cores, or 0. The caller holds the lock. */
     default long paceNanos() {

@@ -21,6 +21,11 @@ final class Rhythm {
     /** While threads queue for a lock, each wake-up of its holder is time for all of them. */
     private static final long ALERT_NANOS = 10_000_000;
 
+    /** Meanwhile a round reads the sockets this often. */
+    private static final long GLANCE_NANOS = 50_000;
+
+    private static final long NEVER_NANOS = Long.MAX_VALUE / 4;
+
     /** A look that comes sooner after the last would seldom find anything. */
     private static final long LOOK_AGAIN_NANOS = 50_000;
 
@@ -49,6 +54,19 @@ final class Rhythm {
 
     void expectUrgent(long now) {
         alertUntil = now + ALERT_NANOS;
+    }
+
+    /** Serves the sockets in the middle of a round, unless a thread that others queue behind is ready already. */
+    void glance() {
+        if (!scheduler.hasUrgent()) {
+            poller.poll(0);
+        }
+        looked(System.nanoTime());
+    }
+
+    private void looked(long now) {
+        lookedNanos = now;
+        scheduler.glanceAt(now + (now - alertUntil < 0 ? GLANCE_NANOS : NEVER_NANOS));
     }
 
     void setBound(boolean isBound) {
@@ -87,7 +105,7 @@ final class Rhythm {
         if (sockets == 0) {
             sockets = poller.poll(limitNanos - (System.nanoTime() - now));
         }
-        lookedNanos = System.nanoTime();
+        looked(System.nanoTime());
         waitedNanos = lookedNanos - now;
     }
 
@@ -117,7 +135,7 @@ final class Rhythm {
             long now = System.nanoTime();
             if (now - lookedNanos > LOOK_AGAIN_NANOS && !scheduler.isBatchOver(now)) {
                 poller.poll(0);
-                lookedNanos = now;
+                looked(now);
             }
         }
     }

@@ -92,6 +92,7 @@ final class Scheduler {
 
     private final Watchdog watchdog;
     private final Runnable loopTurn;
+    private final Runnable glance;
     private final Runnable wakeLoop;
     private final Queue<Ready> ready = new ConcurrentLinkedQueue<>();
     private final Queue<Task> urgent = new ConcurrentLinkedQueue<>();
@@ -118,6 +119,11 @@ final class Scheduler {
 
     private volatile long batchDeadline;
 
+    /** The leader's own: when a round next stops for a glance. */
+    private long glanceNanos;
+
+    private volatile boolean isGlanceAsked;
+
     /** The loop has work that goes ahead of the ready threads. */
     private volatile boolean loopGoesFirst;
 
@@ -128,8 +134,9 @@ final class Scheduler {
     private int readyHelpers = 1;
 
     /** {@code wakeLoop} ends the turn's wait for sockets, if it is in one. */
-    Scheduler(Runnable loopTurn, Runnable wakeLoop, LoopLock lock, Consumer<Throwable> onBug) {
+    Scheduler(Runnable loopTurn, Runnable glance, Runnable wakeLoop, LoopLock lock, Consumer<Throwable> onBug) {
         this.loopTurn = loopTurn;
+        this.glance = glance;
         this.wakeLoop = wakeLoop;
         this.pool = new CarrierPool(this::work, onBug);
         this.watchdog = new Watchdog(this, lock, onBug);
@@ -236,14 +243,31 @@ final class Scheduler {
         readmitRefused();
     }
 
-    /**
-     * Ends the batch early, so that its messages leave. Not if the last one left threads waiting: short batches cost
-     * more, and would feed a backlog.
-     */
-    void cutBatch(long now) {
-        if (backlog.isDrained() && urgent.isEmpty()) {
-            batchDeadline = now;
+    /** The leader takes the loop's glance after the thread that it runs now. */
+    void glanceNow() {
+        isGlanceAsked = true;
+    }
+
+    /** Whether {@link #glanceNow} has been called since this last was. */
+    boolean takeGlanceAsked() {
+        if (!isGlanceAsked) {
+            return false;
         }
+        isGlanceAsked = false;
+        return true;
+    }
+
+    /** Or after the first thread that ends later than that. Only the leader calls this. */
+    void glanceAt(long nanos) {
+        glanceNanos = nanos;
+    }
+
+    private boolean isGlanceDue(long now) {
+        return isGlanceAsked || now - glanceNanos >= 0;
+    }
+
+    boolean hasUrgent() {
+        return !urgent.isEmpty();
     }
 
     /** The threads that follow the present turn soon give way to the next. */
@@ -413,6 +437,10 @@ final class Scheduler {
                 return false;
             }
             now = account(carrier.sinceNanos());
+            if (isGlanceDue(now)) {
+                glance.run();
+                now = System.nanoTime();
+            }
         }
         return true;
     }
@@ -451,6 +479,7 @@ final class Scheduler {
             long now = account(leader.sinceNanos());
             if (!leader.beginAgain(now)
                     || isRoundOver(now)
+                    || isGlanceDue(now)
                     || pool.isStopped()
                     || needsReadyHelpers(pool.helpers() + 1)
                     || !ready.remove(job)) {

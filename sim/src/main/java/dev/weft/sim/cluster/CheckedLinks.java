@@ -27,6 +27,11 @@ record CheckedLinks(Links links, Timeline timeline, Membership membership, boole
     }
 
     @Override
+    public void hurry(long peer) {
+        links.hurry(peer);
+    }
+
+    @Override
     public long backlog(long peer, Lane lane) {
         return links.backlog(peer, lane);
     }

@@ -92,6 +92,11 @@ public final class SlowLinks implements Links {
     }
 
     @Override
+    public void hurry(long peer) {
+        links.hurry(peer);
+    }
+
+    @Override
     public long backlog(long peer, Lane lane) {
         return links.backlog(peer, lane);
     }

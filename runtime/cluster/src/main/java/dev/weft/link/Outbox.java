@@ -49,6 +49,9 @@ final class Outbox {
 
     private void write(long epoch, Writable message, int restBytes) {
         Chunk tail = last;
+        if (tail != null && tail == first) {
+            dropAcknowledged(tail.bytes);
+        }
         if (tail == null || tail.bytes.size() >= Wire.FRAGMENT_BYTES) {
             tail = spare != null ? spare : new Chunk(new Out(tail == null ? 256 : Wire.FRAGMENT_BYTES + 4_096));
             spare = null;
@@ -57,6 +60,23 @@ final class Outbox {
         int before = tail.bytes.size();
         Wire.writeMessage(tail.bytes, epoch, message, restBytes);
         end += tail.bytes.size() - before;
+    }
+
+    /**
+     * A busy lane always has a few bytes that are not acknowledged. Moving those to the front keeps it to one small array, whose lines stay in
+     * the cache. No more bytes are moved than are dropped.
+     */
+    private void dropAcknowledged(Out only) {
+        long kept = end - acked;
+        if (acked - start > kept && isReusable(only)) {
+            System.arraycopy(only.array(), (int) (acked - start), only.array(), 0, (int) kept);
+            only.truncate((int) kept);
+            start = acked;
+        }
+    }
+
+    private static boolean isReusable(Out chunk) {
+        return chunk.array().length <= 2 * Wire.FRAGMENT_BYTES;
     }
 
     private void append(Chunk chunk) {
@@ -108,7 +128,7 @@ final class Outbox {
                 last = null;
             }
             start += chunk.bytes.size();
-            if (chunk.bytes.array().length <= 2 * Wire.FRAGMENT_BYTES) {
+            if (isReusable(chunk.bytes)) {
                 chunk.bytes.truncate(0);
                 chunk.next = null;
                 spare = chunk;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.weft.config.ClusterConfig;
 import dev.weft.loop.CarrierLoop;
+import dev.weft.loop.Loop;
 import dev.weft.model.Address;
 import dev.weft.wire.In;
 import io.netty.channel.unix.FileDescriptor;
@@ -33,6 +34,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import javax.net.ssl.SSLContext;
@@ -64,6 +66,38 @@ class NettyNetworkTest {
     @Test
     void framesOfEverySizeComeBackInOrder() throws Exception {
         assertEchoes(echoServer("localhost"));
+    }
+
+    /** A batch also ends by the clock, so this tries until the echo is quick enough. */
+    @Test
+    void anUrgentFrameLeavesAndItsAnswerIsReadWithinOneBatch() throws Exception {
+        Client client = new Client(CLUSTER, echoServer("127.0.0.1"));
+        AtomicBoolean wasWithin = new AtomicBoolean();
+        Runnable exchange = () -> {
+            AtomicBoolean hasRoundEnded = new AtomicBoolean();
+            try (var _ = loop.lock()) {
+                loop.sendUrgent(() -> client.send(new byte[1]));
+                loop.atBatchEnd(() -> hasRoundEnded.set(true));
+            }
+            while (client.frames.poll() == null) {
+                Thread.yield();
+            }
+            wasWithin.set(!hasRoundEnded.get());
+        };
+        Loop.Gate open = new Loop.Gate() {
+            @Override
+            public boolean tryMount() {
+                return true;
+            }
+
+            @Override
+            public void unmounted() {}
+        };
+        while (!wasWithin.get()) {
+            Thread thread = loop.newThread(exchange, open);
+            thread.start();
+            thread.join();
+        }
     }
 
     @Test

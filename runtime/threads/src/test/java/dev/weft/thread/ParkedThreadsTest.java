@@ -30,6 +30,46 @@ class ParkedThreadsTest {
         assertThat(idleOf(300, Thread::yield)).isEqualTo(300 - 1 - 16);
     }
 
+    @Test
+    void waitersAreIdleUntilTheyDieOrGoOn() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            ended(node.call());
+            AtomicBoolean over = new AtomicBoolean();
+            CompletableFuture<ResidentObject> monitor = new CompletableFuture<>();
+            node.method = frame -> {
+                node.threads.enter(COUNTER);
+                monitor.complete(frame.resident);
+                try {
+                    node.threads.await(COUNTER, 0);
+                } catch (InterruptedException e) {
+                    throw new AssertionError(e);
+                }
+                node.threads.exit(COUNTER);
+                while (!over.get()) {
+                    Thread.yield();
+                }
+                return 0;
+            };
+            for (int i = 1; i <= 5; i++) {
+                node.hearCall(new ThreadId(PEER, i), 0);
+            }
+            awaitIdle(node, 5);
+            node.underLock(wiring -> assertThat(wiring.segments.heads.listed()).isEmpty());
+            node.kill(new ThreadId(PEER, 1));
+            awaitIdle(node, 4);
+            node.underLock(wiring -> wiring.monitors.signal(monitor.join(), true));
+            awaitIdle(node, 0);
+            over.set(true);
+        }
+    }
+
+    private static void awaitIdle(LoneNode node, int idle) throws InterruptedException {
+        do {
+            node.awaitTicks(1);
+            node.hear(new AskCount());
+        } while (((Counted) node.next(Counted.class)).idle() != idle);
+    }
+
     /** The most that a census finds idle, once those threads have met at one monitor. Its holder does that again and again. */
     private static int idleOf(int threads, Runnable hold) throws Exception {
         try (LoneNode node = new LoneNode()) {

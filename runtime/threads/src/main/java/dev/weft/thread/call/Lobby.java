@@ -155,7 +155,7 @@ public final class Lobby {
             call.isTurnedAway = true;
             segment.findThread(isUrgent);
         } else {
-            segments.visitingHeads.remove(segment); // it is not idle, so no census need look at it
+            segments.heads.left(segment); // it is not idle, so no census need look at it
             segment.enterLobby();
             door.hold(new Waiting(call), call.ref);
         }

@@ -130,7 +130,7 @@ public final class Heartbeats {
 
     public void arrived(ThreadSegment segment, Baggage baggage, boolean returning) {
         segments.active.add(segment);
-        segments.visitingHeads.add(segment);
+        segments.heads.add(segment);
         if (segment.lifetime() == null) {
             vouchers.arrived(segment, baggage.vouchedUntil(), baggage.binding());
         }
@@ -186,6 +186,7 @@ public final class Heartbeats {
         retract(segment);
         segment.beginAnew(local.loop.heldNanos());
         segments.active.remove(segment);
+        segments.heads.waitChanged(segment);
         queues.died(segment);
         if (segment.lifetime() != null) {
             deadlines.died(segment);
@@ -234,7 +235,7 @@ public final class Heartbeats {
 
     /** Returns the progress to send along. */
     public int leaving(ThreadSegment segment) {
-        segments.visitingHeads.remove(segment);
+        segments.heads.left(segment);
         activateIfOwn(segment);
         endStretch(segment);
         if (segment.lifetime() != null) {

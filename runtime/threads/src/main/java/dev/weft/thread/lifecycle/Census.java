@@ -46,6 +46,7 @@ public final class Census {
     private final Long2IntOpenHashMap idleByOrigin = new Long2IntOpenHashMap();
     private final IdentityHashMap<ResidentObject, Integer> queued = new IdentityHashMap<>();
     private int ordinaryAway;
+    private int scanned;
 
     public Census(LocalMember local, ThreadSegments segments) {
         this.local = local;
@@ -66,8 +67,8 @@ public final class Census {
         answered = askers.size();
         due = answered > 0;
         if (due) {
-            List<ThreadSegment> candidates = segments.visitingHeads.copy();
-            candidates.addAll(segments.own());
+            List<ThreadSegment> candidates = segments.heads.listed();
+            scanned = candidates.size();
             scan.run(candidates);
         }
     }
@@ -118,13 +119,13 @@ public final class Census {
         for (int i = 0; i < answered; i++) {
             long origin = askers.getLong(i);
             int away = origin == local.self ? ordinaryAway : 0;
-            local.send(
-                    origin, Links.Lane.URGENT, new Counted(idleByOrigin.get(origin), away, local.loop.isOverloaded()));
+            int idle = idleByOrigin.get(origin) + segments.heads.waiting(origin);
+            local.send(origin, Links.Lane.URGENT, new Counted(idle, away, local.loop.isOverloaded()));
         }
         askers.removeElements(0, answered);
         idleByOrigin.clear();
         queued.clear();
         ordinaryAway = 0;
-        local.loop.schedule(Math.min(LONGEST_PAUSE_NANOS, segments.size() * PAUSE_PER_SEGMENT_NANOS), this::begin);
+        local.loop.schedule(Math.min(LONGEST_PAUSE_NANOS, scanned * PAUSE_PER_SEGMENT_NANOS), this::begin);
     }
 }

@@ -172,6 +172,7 @@ public final class Origin {
     private ThreadSegment create(boolean isOrdinary, @Nullable String name) {
         ThreadSegment segment = segments.create(new ThreadId(local.self, ++lastNumber), new CallChain(1));
         segment.beginHere(new Lifetime(segment.id, isOrdinary, name, local.loop.heldNanos()));
+        segments.heads.add(segment);
         if (lastNumber == 1) {
             reports.briefNewWitnesses();
         }

@@ -210,7 +210,8 @@ public abstract sealed class Monitor permits ResidentHold {
 
     /** Takes the segment out of its line here, if it is in one, and puts it at the end of the line for that place. */
     final void move(ThreadSegment segment, Place to) {
-        if (segment.place.isWaiting()) {
+        boolean wasWaiting = segment.place.isWaiting();
+        if (wasWaiting) {
             firstWaiter = without(firstWaiter, segment);
             waiterCount--;
         } else if (segment.place != Place.NONE) {
@@ -224,6 +225,9 @@ public abstract sealed class Monitor permits ResidentHold {
         } else if (to != Place.NONE) {
             firstQueued = queueWith(segment);
             queueLength++;
+        }
+        if (wasWaiting != to.isWaiting()) {
+            segment.upcalls.waitChanged(segment);
         }
     }
 

@@ -38,6 +38,9 @@ public interface Upcalls {
     /** The same for a call that has waited in the lobby. */
     void leftLobby(ThreadSegment segment);
 
+    /** The segment has joined or left a monitor's waiters. */
+    void waitChanged(ThreadSegment segment);
+
     /** A step: done once the frame's thread may go on in it, as far as unsaved records are concerned. */
     boolean mayResume(Frame frame);
 

@@ -35,10 +35,8 @@ class ParkedThreadsTest {
         try (LoneNode node = new LoneNode()) {
             ended(node.call());
             AtomicBoolean over = new AtomicBoolean();
-            CompletableFuture<ResidentObject> monitor = new CompletableFuture<>();
-            node.method = frame -> {
+            node.method = _ -> {
                 node.threads.enter(COUNTER);
-                monitor.complete(frame.resident);
                 try {
                     node.threads.await(COUNTER, 0);
                 } catch (InterruptedException e) {
@@ -57,7 +55,13 @@ class ParkedThreadsTest {
             node.underLock(wiring -> assertThat(wiring.segments.heads.listed()).isEmpty());
             node.kill(new ThreadId(PEER, 1));
             awaitIdle(node, 4);
-            node.underLock(wiring -> wiring.monitors.signal(monitor.join(), true));
+            node.method = _ -> {
+                node.threads.enter(COUNTER);
+                node.threads.signal(COUNTER, true);
+                node.threads.exit(COUNTER);
+                return 0;
+            };
+            node.hearCall(new ThreadId(PEER, 6), 0);
             awaitIdle(node, 0);
             over.set(true);
         }

@@ -1,5 +1,8 @@
 package dev.weft.local;
 
+import dev.weft.membership.client.Admin;
+import dev.weft.placement.Layout;
+import dev.weft.placement.Node;
 import dev.weft.warmup.WarmUp;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,12 +12,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 
-/** Takes a small cluster through calls, an interrupt and a crash, while a controller and a node record what they load and run. */
+/** Takes a small cluster through calls, an interrupt, a drain and a crash, while a controller and a node record what they load and run. */
 final class Training {
     private static final int NODES = 4;
     private static final String VICTIM = "node-4";
     private static final Duration LIMIT = Duration.ofMinutes(2);
+    private static final Duration HAND_OVER_LIMIT = Duration.ofSeconds(5);
+    private static final Duration LOOK = Duration.ofMillis(100);
+    private static final Duration MOVING = Duration.ofMillis(700);
 
     /** The processes that record, and the names under which {@code bin/launch} looks for their caches. */
     private static final Map<String, String> RECORDERS =
@@ -83,6 +90,7 @@ final class Training {
         CompletableFuture.delayedExecutor(LIMIT.toSeconds(), TimeUnit.SECONDS).execute(client::destroyForcibly);
         try (Undo _ = new Undo(() -> client.destroyForcibly().onExit().join())) {
             if (client.getInputStream().read() >= 0) {
+                drainAndTakeBack(cluster);
                 cluster.kill(VICTIM);
             }
             client.getOutputStream().close();
@@ -90,6 +98,31 @@ final class Training {
                 throw new UserError("a trial cluster did not work");
             }
         }
+    }
+
+    /** So the recording node both gives and takes objects that have threads in them. */
+    private static void drainAndTakeBack(LocalCluster cluster) throws InterruptedException {
+        try (Admin admin = Admin.connect(cluster.config())) {
+            admin.drain(PROFILED, LIMIT);
+            awaitPrimaries(admin, count -> count == 0);
+            admin.undrain(PROFILED, LIMIT);
+            awaitPrimaries(admin, count -> count > 1);
+        }
+    }
+
+    /** The objects follow their shards. If that takes too long, the caches only lack some of the code for it. */
+    private static void awaitPrimaries(Admin admin, IntPredicate isReached) throws InterruptedException {
+        long due = System.nanoTime() + HAND_OVER_LIMIT.toNanos();
+        while (!isReached.test(primaries(admin.view(LIMIT).shards())) && System.nanoTime() - due < 0) {
+            Thread.sleep(LOOK);
+        }
+        Thread.sleep(MOVING);
+    }
+
+    private static int primaries(Layout layout) {
+        return layout.shards(entry -> entry.primary() != Node.NONE
+                        && layout.node(entry.primary()).name().equals(PROFILED))
+                .size();
     }
 
     private static ProcessBuilder quickClient(LocalCluster cluster) {

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Does once what most applications do. Loaded only by name, from a weaving loader. */
@@ -19,7 +19,11 @@ import org.jspecify.annotations.Nullable;
 public class Sample {
     private static final int WAITERS = 20;
     private static final long LOOK_MILLIS = 10_000;
-    private static final long LOAD_MILLIS = 10_000;
+
+    /** How long the load runs before the line is printed, and after the input has ended. */
+    private static final long LEAD_MILLIS = 2_000;
+
+    private static final long TRAIL_MILLIS = 4_000;
 
     private final Map<String, Entry> entries = new HashMap<>();
     private final List<Signal> signals = new ArrayList<>();
@@ -44,7 +48,7 @@ public class Sample {
 
     /**
      * Runs as a client of a real cluster, with enough objects to meet every node of a small one. It prints a line
-     * once its threads hold locks and wait amid a load, and goes on when its input ends, so that a node can be killed under them.
+     * once its threads hold locks and wait amid a load, and goes on when its input ends, so that nodes can be drained and killed under them.
      */
     public static void main(String[] args) throws Exception {
         Backend api = Backends.current();
@@ -52,10 +56,13 @@ public class Sample {
         for (int i = 0; i < WAITERS; i++) {
             waiting.add(startWaiting(api, "before-" + i));
         }
-        Thread load = Thread.ofPlatform().daemon().start(Sample::load);
-        Thread.sleep(LOAD_MILLIS / 2);
+        AtomicBoolean isOver = new AtomicBoolean();
+        Thread load = Thread.ofPlatform().daemon().start(() -> load(isOver));
+        Thread.sleep(LEAD_MILLIS);
         System.out.println("waiting");
         System.in.readAllBytes();
+        Thread.sleep(TRAIL_MILLIS);
+        isOver.set(true);
         load.join();
         for (LogicalThread<Entry> thread : waiting) {
             interrupt(thread);
@@ -69,9 +76,9 @@ public class Sample {
         }
     }
 
-    private static void load() {
+    private static void load(AtomicBoolean isOver) {
         try {
-            SampleLoad.run(TimeUnit.MILLISECONDS.toNanos(LOAD_MILLIS));
+            SampleLoad.run(isOver);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }

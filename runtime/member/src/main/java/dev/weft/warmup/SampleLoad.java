@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * A busy mix of what applications do, for the JVM to profile: chains of calls, locks that are held, contended and entered
@@ -37,13 +38,13 @@ public class SampleLoad {
 
     private record Started(Trip trip, LogicalThread<Long> thread) {}
 
-    /** Keeps a cluster busy for that long, whatever fails meanwhile. */
-    static void run(long nanos) throws InterruptedException {
+    /** Keeps a cluster busy until it is told to end, whatever fails meanwhile. */
+    static void run(AtomicBoolean isOver) throws InterruptedException {
         Backend api = Backends.current();
         Random random = new Random();
         ArrayDeque<Started> live = new ArrayDeque<>();
-        for (long end = System.nanoTime() + nanos; System.nanoTime() - end < 0 || !live.isEmpty(); ) {
-            if (live.size() < LIVE_THREADS && System.nanoTime() - end < 0) {
+        while (!isOver.get() || !live.isEmpty()) {
+            if (live.size() < LIVE_THREADS && !isOver.get()) {
                 Trip trip = trip(random);
                 live.add(new Started(trip, api.start(null, () -> at(trip, 0).begin(trip))));
             } else {

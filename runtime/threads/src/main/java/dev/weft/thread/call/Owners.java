@@ -161,7 +161,7 @@ public final class Owners {
         if (!found.loan().isBorrowed()) {
             return false;
         }
-        boolean atGate = !holds && !found.hasWaiters() && !Resumption.isOne(route.payload) && isGateClosed(route);
+        boolean atGate = !found.loan().hurriesHome() && !holds && !found.hasWaiters() && !Resumption.isOne(route.payload) && isGateClosed(route);
         route.segment.setAtGate(atGate);
         boolean givesWay = atGate
                 || found.loan().isPacking()
@@ -184,7 +184,7 @@ public final class Owners {
 
     /**
      * An object whose calls always overlap would never leave a node that is being drained. So such a node keeps newcomers
-     * out of its borrowed objects for one turn in two. A thread that is in one of them must get out, and is let through.
+     * out of those that have failed to move, for one turn in two. A thread that is in one of them must get out, and is let through.
      *
      * <p>Those inside may also be waiting for a newcomer, for what that has on another node. Or all newcomers may have
      * something there. So these are let through at every other closing.

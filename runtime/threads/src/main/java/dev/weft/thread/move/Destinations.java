@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out whether a shard's primary serves it, and which frames it can resume. So no waiter sets out for a node that is not ready, and a
- * frame whose method has been edited stays where it may still end. Each shard and place costs one question. Used under the loop lock.
+ * frame whose method has been edited stays where it may still end. Each shard costs one question, and so does each place if the code differs. Used under the loop lock.
  */
 final class Destinations {
     private static final Op CAN_RESUME = Op.onShard(46);
@@ -82,8 +82,15 @@ final class Destinations {
         return known;
     }
 
+    boolean hasSameCode(Destination destination) {
+        return app.invoking().tails().canFinishOn(destination.member);
+    }
+
     /** False too if that is not known yet. The next question then asks. */
     boolean accepts(Destination destination, Sample sample) {
+        if (hasSameCode(destination)) {
+            return true;
+        }
         long place = app.invoking().moving().placeOf(sample.frame);
         Boolean answer = destination.canResume.get(place);
         if (answer == null) {

@@ -4,7 +4,8 @@ import dev.weft.loop.Loop;
 import dev.weft.thread.edit.ChainEdits;
 import dev.weft.thread.edit.Edit;
 import dev.weft.thread.state.ThreadSegment;
-import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +33,7 @@ final class EditQueue {
 
     private final Loop loop;
     private final ChainEdits edits;
-    private final ArrayDeque<Job> waiting = new ArrayDeque<>();
+    private final SequencedSet<Job> waiting = new LinkedHashSet<>();
     private boolean isDue;
 
     EditQueue(Loop loop, ChainEdits edits) {
@@ -49,16 +50,23 @@ final class EditQueue {
         beginSoon();
     }
 
+    /** The job goes first, if it is waiting here. */
+    void hurry(Job job) {
+        if (waiting.contains(job)) {
+            waiting.addFirst(job);
+        }
+    }
+
     private void beginSoon() {
         if (!isDue && !waiting.isEmpty() && edits.count() < MOST_OPEN) {
             isDue = true;
-            loop.execute(this::begin);
+            loop.schedule(0, this::begin); // what is only posted would run in this very turn
         }
     }
 
     private void begin() {
         for (int tried = 0; tried < BEGUN_PER_TURN && !waiting.isEmpty() && edits.count() < MOST_OPEN; tried++) {
-            Job job = waiting.remove();
+            Job job = waiting.removeFirst();
             ThreadSegment thread = job.maybeThread();
             if (thread == null || edits.isEditing(thread)) {
                 job.over("");

@@ -18,17 +18,18 @@ import dev.weft.thread.resident.Loans;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.Monitor;
-import dev.weft.thread.state.ResidentLoan;
 import dev.weft.thread.state.ResidentLoan.Stage;
+import dev.weft.thread.state.ResidentLoan;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.Stub;
 import dev.weft.thread.state.ThreadSegment;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +40,9 @@ import org.slf4j.Logger;
  *
  * <p>An object in which one thread follows another is <em>closed</em> for a moment, so that it falls quiet. One that the same thread keeps
  * from look to look is not, since that would only hold others up.
+ *
+ * <p>A drain lends thousands of objects at once, and most only have threads that wait. Each call to a borrowed object takes a detour, so those
+ * that are called go ahead in every queue.
  */
 public final class Movers {
     private static final Logger LOG = LoopLog.of(Movers.class);
@@ -59,6 +63,9 @@ public final class Movers {
 
     /** A hold moves with its object once it has lasted through a pause of this length. Most end long before. */
     private static final long HOLD_NANOS = 32 * Limits.MILLI;
+
+    /** An object that has not left so long after its first call probably cannot. */
+    private static final long HURRY_NANOS = 2_000 * Limits.MILLI;
 
     /** One loan's way home. It has one of a timer, a place in the packer's queue, a question to its destination, and an edit. */
     private final class Move implements EditQueue.Job {
@@ -84,6 +91,11 @@ public final class Movers {
 
         boolean awaitsEdit;
 
+        /** Whether a thread has come to the object since it was lent, and when the first did. */
+        boolean isCalled;
+
+        long calledNanos;
+
         /** Set while the holder's head is pinned for this move. */
         @Nullable
         Edit edit;
@@ -100,7 +112,7 @@ public final class Movers {
         @Override
         public void pinned(Edit pinned) {
             edit = pinned;
-            quiet.addFirst(this);
+            (goesFirst() ? hurried : quiet).addFirst(this);
             startPacker();
         }
 
@@ -115,6 +127,10 @@ public final class Movers {
                 open(this);
                 lookLater(this);
             }
+        }
+
+        boolean goesFirst() {
+            return isCalled || resident.loan().isClosed();
         }
 
         long nextPauseNanos() {
@@ -158,11 +174,14 @@ public final class Movers {
     private final Offers offers;
     private final Map<ResidentObject, Move> moves = new LinkedHashMap<>();
 
-    /** Those that were quiet at their last look. Closed ones go first. */
-    private final ArrayDeque<Move> quiet = new ArrayDeque<>();
+    /** Those that were quiet at their last look. */
+    private final SequencedSet<Move> quiet = new LinkedHashSet<>();
+
+    /** The same, of those that go first. Threads may be waiting for them, so the packer pauses less among these. */
+    private final SequencedSet<Move> hurried = new LinkedHashSet<>();
 
     /** Those whose next look is due. */
-    private final ArrayDeque<Move> due = new ArrayDeque<>();
+    private final SequencedSet<Move> due = new LinkedHashSet<>();
 
     private boolean isLooking;
     private boolean hasPacker;
@@ -187,8 +206,25 @@ public final class Movers {
         if (app.invoking().moving() != Moving.NONE && moves.putIfAbsent(resident, move) == null) {
             move.holder = resident.holder();
             move.heldSinceNanos = loop.nanoTime();
+            ResidentLoan.setAtCall(resident, () -> called(move));
             queueForLook(move, FIRST_PAUSE_NANOS);
         }
+    }
+
+    /** Returns whether the object may still be expected to leave in a moment. */
+    private boolean called(Move move) {
+        if (!move.isCalled) {
+            move.isCalled = true;
+            move.calledNanos = loop.nanoTime();
+            if (due.remove(move)) {
+                lookAfter(move, 0);
+            } else if (quiet.remove(move)) {
+                hurried.add(move);
+            } else {
+                pins.hurry(move);
+            }
+        }
+        return loop.nanoTime() - move.calledNanos < HURRY_NANOS;
     }
 
     /** What keeps each borrowed object here now, for those that something does. */
@@ -222,9 +258,8 @@ public final class Movers {
         loop.schedule(nanos, () -> lookInTurn(move));
     }
 
-    /** A drain lends thousands of objects at once. Only a closed one holds anybody up. */
     private void lookInTurn(Move move) {
-        if (move.resident.loan().isClosed()) {
+        if (move.goesFirst()) {
             look(move);
         } else {
             queueForLook(move, 0);
@@ -241,11 +276,11 @@ public final class Movers {
 
     private void lookAtSome() {
         for (int count = 0; count < LOOKS_PER_TURN && !due.isEmpty(); count++) {
-            look(due.remove());
+            look(due.removeFirst());
         }
         isLooking = !due.isEmpty();
         if (isLooking) {
-            loop.execute(this::lookAtSome);
+            loop.schedule(0, this::lookAtSome); // what is only posted would run in this very turn
         }
     }
 
@@ -275,11 +310,7 @@ public final class Movers {
         if (!isReady(move)) {
             return;
         }
-        if (move.resident.loan().isClosed()) {
-            quiet.addFirst(move);
-        } else {
-            quiet.addLast(move);
-        }
+        (move.goesFirst() ? hurried : quiet).add(move);
         startPacker();
     }
 
@@ -293,12 +324,12 @@ public final class Movers {
         Destination destination = destinations.of(move.resident.shard);
         if (!destination.isKnown()) {
             open(move);
-            destinations.ask(destination, () -> lookLater(move));
+            destinations.ask(destination, () -> answered(move, destination));
             return false;
         }
         if (hasLongHold(move) && destination.member != local.self && !isRefused(move) && move.maybeThread() != null) {
             move.awaitsEdit = true;
-            pins.add(move, move.resident.loan().isClosed());
+            pins.add(move, move.goesFirst());
             return false;
         }
         Obstacle last = move.obstacle;
@@ -317,6 +348,14 @@ public final class Movers {
             lookLater(move);
         }
         return obstacle == null;
+    }
+
+    private void answered(Move move, Destination destination) {
+        if (destination.isKnown()) {
+            lookInTurn(move);
+        } else {
+            lookLater(move);
+        }
     }
 
     /** In a queue that never ends each hold may be short, but then the object has been closed in vain. */
@@ -356,7 +395,7 @@ public final class Movers {
     // Packing
 
     private void startPacker() {
-        if (!hasPacker && !quiet.isEmpty() && local.expelled() == null) {
+        if (!hasPacker && !(quiet.isEmpty() && hurried.isEmpty()) && local.expelled() == null) {
             hasPacker = true;
             origin.startInternal(this::packAll);
         }
@@ -365,7 +404,8 @@ public final class Movers {
     private void packAll(ThreadSegment packer) {
         try {
             for (int count = 1; packNext(packer); count++) {
-                if (count % OBJECTS_PER_TURN == 0) {
+                if (count >= OBJECTS_PER_TURN && (count >= LOOKS_PER_TURN || !hasHurried())) {
+                    count = 0;
                     Thread.yield();
                 }
             }
@@ -377,6 +417,12 @@ public final class Movers {
         }
     }
 
+    private boolean hasHurried() {
+        try (var _ = loop.lock()) {
+            return !hurried.isEmpty();
+        }
+    }
+
     /** False if none is left. */
     private boolean packNext(ThreadSegment packer) {
         Move move;
@@ -385,7 +431,8 @@ public final class Movers {
         Edit edit;
         Moving.Berth earlier;
         try (var _ = loop.lock()) {
-            move = packer.isDead() ? null : quiet.poll();
+            SequencedSet<Move> next = hurried.isEmpty() ? quiet : hurried;
+            move = packer.isDead() || next.isEmpty() ? null : next.removeFirst();
             if (move == null || !(move.edit == null ? isReady(move) : isReadyWithHold(move, move.edit))) {
                 return move != null;
             }
@@ -537,7 +584,7 @@ public final class Movers {
 
     /** Tails that it refuses stay here, and wait for the frame's result. */
     private long tailsAcceptedBy(Destination destination, Frame frame) {
-        if (app.invoking().tails().canFinishOn(destination.member)) {
+        if (destinations.hasSameCode(destination)) {
             return destination.member;
         }
         long refused = MovedFrames.tailsOf(frame).stream()

@@ -2,6 +2,7 @@ package dev.weft.thread.state;
 
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ public final class ResidentLoan {
     private @Nullable LoanedWrite unstamped;
     private boolean isAwaited;
     private @Nullable Runnable atNextGrant;
+    private BooleanSupplier atCall = () -> false;
 
     private ResidentLoan() {}
 
@@ -57,6 +59,16 @@ public final class ResidentLoan {
     /** Whether any has since the loan began. */
     public boolean isAwaited() {
         return isAwaited;
+    }
+
+    /** The object must be borrowed. The action gives the answer of {@link #hurriesHome}. */
+    public static void setAtCall(ResidentObject resident, BooleanSupplier action) {
+        Objects.requireNonNull(resident.loan).atCall = action;
+    }
+
+    /** A thread has come to the object. Returns whether that may be expected to go home in a moment. */
+    public boolean hurriesHome() {
+        return atCall.getAsBoolean();
     }
 
     /** The object's newest writes, until the primary has taken them. */

@@ -161,7 +161,11 @@ public final class Owners {
         if (!found.loan().isBorrowed()) {
             return false;
         }
-        boolean atGate = !found.loan().hurriesHome() && !holds && !found.hasWaiters() && !Resumption.isOne(route.payload) && isGateClosed(route);
+        boolean atGate = !found.loan().hurriesHome()
+                && !holds
+                && !found.hasWaiters()
+                && !Resumption.isOne(route.payload)
+                && isGateClosed(route);
         route.segment.setAtGate(atGate);
         boolean givesWay = atGate
                 || found.loan().isPacking()

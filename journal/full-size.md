@@ -268,3 +268,7 @@ The questions, which need machines whose hosts really withhold their cores:
 1. Do 400 nodes hold the peak now that [slow machines](slow-machines.md) lose their work, also with five machines starved?
 2. Do the same machines carry 11,550 plans a second with no growing backlog?
 3. Does `weft roll` take 100 machines through a restart under the peak in 10 minutes, with no failed plan?
+
+## 4,000 stub members on machines of their own
+
+The question, which one machine cannot answer as the stubs fill its cores: are the loops of three controllers with 4 cores each under 50% busy with 4,000 members, and do they recover from the loss of every lease in 60 s?

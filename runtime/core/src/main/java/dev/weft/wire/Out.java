@@ -16,15 +16,22 @@ public final class Out {
     }
 
     public Out(int capacity) {
-        bytes = new byte[capacity];
+        this(new byte[capacity], 0);
+    }
+
+    private Out(byte[] bytes, int size) {
+        this.bytes = bytes;
+        this.size = size;
+    }
+
+    /** An empty buffer that begins by overwriting that array. */
+    public static Out over(byte[] array) {
+        return new Out(array, 0);
     }
 
     /** A full buffer of these very bytes, which are not copied. */
     public static Out holding(byte[] bytes) {
-        Out out = new Out(0);
-        out.bytes = bytes;
-        out.size = bytes.length;
-        return out;
+        return new Out(bytes, bytes.length);
     }
 
     public Out u8(int value) {

@@ -119,7 +119,7 @@ final class StandIn implements Invoking, Lifecycle, Encoding, Undoing, Tails {
         public void run(Attempt attempt) {
             Frame frame = attempt.frame;
             if (!frame.hasBody()) {
-                frame.bind(attempt.state.clone());
+                frame.bind(attempt.state().clone());
             }
             if (attempt.resumed() != null) {
                 attempt.returned(Reply.EMPTY);
@@ -127,9 +127,9 @@ final class StandIn implements Invoking, Lifecycle, Encoding, Undoing, Tails {
                 attempt.finishTails();
                 return;
             }
-            byte hopsLeft = attempt.request[0];
+            byte hopsLeft = attempt.request()[0];
             frame.setCode(hopsLeft);
-            if (isSynchronized(attempt.ref, attempt.request)) {
+            if (isSynchronized(attempt.ref(), attempt.request())) {
                 attempt.enterMethod();
             }
             attempt.enter();
@@ -143,7 +143,7 @@ final class StandIn implements Invoking, Lifecycle, Encoding, Undoing, Tails {
                 attempt.calls(anyObject(hopsLeft - 1), new byte[] {(byte) (hopsLeft - 1)});
             }
             if (hopsLeft > 0 && hopsLeft != STAYS && attempt.mayLeave()) {
-                attempt.left(attempt.request);
+                attempt.left(attempt.request());
             } else {
                 unwind(frame);
                 attempt.unwound(true);
@@ -268,7 +268,7 @@ final class StandIn implements Invoking, Lifecycle, Encoding, Undoing, Tails {
     }
 
     @Override
-    public Draft maybeDraft(Object body, byte[] last) {
+    public Draft maybeDraft(Object body, byte[] last, byte @Nullable [] room) {
         byte[] state = save(body);
         return () -> state;
     }

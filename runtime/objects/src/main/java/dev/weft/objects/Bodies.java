@@ -142,7 +142,7 @@ final class Bodies implements Lifecycle {
             // The exception is the signal's, and the caller's scopes know it by its class.
             throw SharedClasses.rethrow(isSignalled.getAsBoolean() && e.getCause() != null ? e.getCause() : e);
         }
-        identity.deferredOrders = orders.isEmpty() ? null : orders;
+        identity.setDeferredOrders(orders.isEmpty() ? null : orders);
     }
 
     @Override

@@ -88,7 +88,7 @@ final class BriefCalls {
         @Override
         public @Nullable Draft maybeDraft(Attempt attempt, Encoding encoding) {
             return attempt.partial() instanceof PartialState partial
-                    ? partial.maybeDraft()
+                    ? partial.maybeDraft(attempt.takeRoom())
                     : super.maybeDraft(attempt, encoding);
         }
     }
@@ -214,7 +214,7 @@ final class BriefCalls {
             frame.beginRewinding();
             return Messages.NO_ARGUMENTS;
         }
-        @Nullable Object[] arguments = messages.arguments(attempt.request);
+        @Nullable Object[] arguments = messages.arguments(attempt.request());
         frame.setCode(operation);
         frame.offerPath(FramePath.FIRST_PATH, operation.key);
         if (operation.isSynchronized) {
@@ -232,7 +232,7 @@ final class BriefCalls {
         }
         byte[] released = attempt.releasedState();
         byte[] live = areApart ? attempt.liveState() : null;
-        Object body = live == null ? null : bodies.maybeLoadAhead(attempt.ref, live, attempt.frame::bind);
+        Object body = live == null ? null : bodies.maybeLoadAhead(attempt.ref(), live, attempt.frame::bind);
         if (body == null || !Identity.require(body).isPlain()) {
 
             entry.loadsWhole = true;
@@ -248,15 +248,15 @@ final class BriefCalls {
             entry.needsThread = true;
             return false;
         }
-        Object body = bodies.maybeBlankAhead(entry.type, attempt.ref, attempt.frame::bind);
+        Object body = bodies.maybeBlankAhead(entry.type, attempt.ref(), attempt.frame::bind);
         if (body == null) {
             return false;
         }
-        PartialState partial = attempt.keepsBody || entry.loadsWhole || entry.wholeRuns < WHOLE_RUNS
+        PartialState partial = attempt.keepsBody() || entry.loadsWhole || entry.wholeRuns < WHOLE_RUNS
                 ? null
-                : values.maybeLoadOnly(body, attempt.state, entry.usedFields);
+                : values.maybeLoadOnly(body, attempt.state(), entry.usedFields);
         if (partial == null) {
-            return values.loadIfPlain(body, attempt.state);
+            return values.loadIfPlain(body, attempt.state());
         }
         entry.loadsWhole |= partial.leftOut() == 0;
         attempt.setPartial(partial);

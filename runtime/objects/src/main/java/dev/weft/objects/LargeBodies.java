@@ -49,7 +49,9 @@ final class LargeBodies {
 
     /** The runtime itself may yet sort a collection whose order a load could not check. */
     private boolean isTrusted(Identity identity) {
-        return identity.isPlainAndMade() && identity.deferredOrders == null && !distrusted.contains(identity.type.type);
+        return identity.isPlainAndMade()
+                && identity.deferredOrders() == null
+                && !distrusted.contains(identity.type.type);
     }
 
     @Nullable

@@ -22,7 +22,7 @@ public final class SharedBlocks {
     /** If the object must first be loaded or constructed, this throws what that does, checked or not. */
     public static void enter(Threads threads, Ref ref) {
         Attempt attempt = Attempt.current();
-        if (attempt != null && attempt.ref.equals(ref)) {
+        if (attempt != null && attempt.ref().equals(ref)) {
             attempt.enter();
             return;
         }
@@ -49,7 +49,7 @@ public final class SharedBlocks {
 
     public static void exit(Threads threads, Ref ref) {
         Attempt attempt = Attempt.current();
-        if (attempt != null && attempt.ref.equals(ref)) {
+        if (attempt != null && attempt.ref().equals(ref)) {
             attempt.exit();
             return;
         }

@@ -45,8 +45,8 @@ final class StateEncoder implements Encoding {
 
     /** A body whose parts are claimed must claim the new ones, and no other thread may move them meanwhile. */
     @Override
-    public @Nullable Draft maybeDraft(Object body, byte[] last) {
-        return Identity.require(body).owner() == null ? values.maybeDraft(body, last) : null;
+    public @Nullable Draft maybeDraft(Object body, byte[] last, byte @Nullable [] room) {
+        return Identity.require(body).owner() == null ? values.maybeDraft(body, last, room) : null;
     }
 
     @Override

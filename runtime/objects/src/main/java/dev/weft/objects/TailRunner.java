@@ -142,7 +142,7 @@ final class TailRunner implements Tails {
                     lastLocals = bytes.localsOf(frame, resolved.place);
                     lastFrame = frame;
                 }
-                tail = spare != null ? spare : new Frame(object);
+                tail = spare != null ? spare : attempt != null ? attempt.blankTail(object) : new Frame(object);
                 spare = null;
                 tail.beginRewinding(this, lastLocals);
             } catch (Throwable thrown) {

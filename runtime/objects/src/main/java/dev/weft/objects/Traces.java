@@ -51,8 +51,9 @@ final class Traces {
 
     private static final int MAX_STACK_DEPTH = 256;
 
-    private static final List<String> RUNTIME =
-            List.of("dev.weft.objects.", "dev.weft.thread.", "dev.weft.values.", "dev.weft.loop.", "dev.weft.context.");
+    private static final String[] RUNTIME = {
+        "dev.weft.objects.", "dev.weft.thread.", "dev.weft.values.", "dev.weft.loop.", "dev.weft.context."
+    };
 
     private static final VarHandle BACKTRACE = JdkField.THROWABLE_BACKTRACE.handle();
     private static final VarHandle DEPTH = JdkField.THROWABLE_DEPTH.handle();

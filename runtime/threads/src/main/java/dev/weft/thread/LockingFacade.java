@@ -67,7 +67,7 @@ interface LockingFacade extends Locking, Calling, Facade {
     @Override
     default void signal(Ref ref, boolean all) {
         Attempt attempt = Attempt.current();
-        if (attempt != null && attempt.holdsMonitor() && attempt.ref.equals(ref)) {
+        if (attempt != null && attempt.holdsMonitor() && attempt.ref().equals(ref)) {
             attempt.signal(all);
             return;
         }

@@ -134,7 +134,7 @@ class KeptAttemptsTest {
             return 0;
         };
         BriefVisit visit = runWriting();
-        while (!visit.keepsBody) { // any user at all loses one on a cold object, so this heats it
+        while (!visit.keepsBody()) { // any user at all loses one on a cold object, so this heats it
             var _ = endingOf(runSetting(BY_A_THREAD, _ -> RecordSet.NONE));
             var _ = endingOf(runSetting((byte) 0, _ -> RecordSet.NONE));
             visit = runWriting();

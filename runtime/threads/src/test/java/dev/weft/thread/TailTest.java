@@ -24,7 +24,7 @@ class TailTest {
                 Ref object = Ref.of("T" + random.nextInt(2), "k".repeat(random.nextInt(3)));
                 long waited = random.nextInt(3);
                 written.addFirst(new Tail(object, frame, i, 1L << 40, 2 * waited, 3 * waited, 1_000 * waited));
-                bytes = written.getFirst().inside(bytes);
+                bytes = inside(written.getFirst(), bytes);
             }
             assertThat(Tail.readAll(bytes)).usingRecursiveComparison().isEqualTo(written);
         }
@@ -33,7 +33,13 @@ class TailTest {
     @Test
     void aRecursionNamesItsMethodOnce() {
         Tail tail = new Tail(Ref.of("com.example.Depot", "7"), new byte[100], 1, 1, 0, 0, 0);
-        byte[] one = tail.inside(Bytes.NONE);
-        assertThat(tail.inside(one).length - one.length).isLessThan(40);
+        byte[] one = inside(tail, Bytes.NONE);
+        assertThat(inside(tail, one).length - one.length).isLessThan(40);
+    }
+
+    private static byte[] inside(Tail tail, byte[] outer) {
+        byte[] room = Arrays.copyOf(outer, outer.length + tail.mostBytes());
+        Arrays.fill(room, outer.length, room.length, (byte) -1);
+        return Arrays.copyOf(room, tail.putInside(room, outer.length));
     }
 }

@@ -109,8 +109,8 @@ public final class ValueCodec implements Values {
     }
 
     @Override
-    public @Nullable Draft maybeDraft(Object body, byte[] last) {
-        return saver.maybeDraft(body, last);
+    public @Nullable Draft maybeDraft(Object body, byte[] last, byte @Nullable [] room) {
+        return saver.maybeDraft(body, last, room);
     }
 
     @Override

@@ -58,10 +58,10 @@ public interface Values {
 
     /**
      * As {@link #save}, while other threads may be changing the body. Null if that would run the application's code, would be refused,
-     * or is better done from the last state, which is given.
+     * or is better done from the last state, which is given. The room is an array of that length, which may be overwritten and become the new state.
      */
     @Nullable
-    Draft maybeDraft(Object body, byte[] last);
+    Draft maybeDraft(Object body, byte[] last, byte @Nullable [] room);
 
     /** What saves a large body by patches. The action is given any part that it finds to have changed with no report. */
     LargeState newLargeState(Object body, Consumer<Object> onUnreported);

@@ -82,7 +82,7 @@ class RandomClassesTest {
         Out walked = new Out();
         List<Object> parts = codecs.graphs.writeState(walked, body).objects();
         byte[] state = walked.toBytes();
-        Draft draft = codecs.codec.maybeDraft(body, last);
+        Draft draft = codecs.codec.maybeDraft(body, last, null);
         if (last.length < 16 << 10) {
             assertThat(draft.state()).isEqualTo(state);
         }
@@ -111,7 +111,7 @@ class RandomClassesTest {
         int count = random.nextInt();
         type.getField("count").setInt(part, count);
         type.getField("count").setInt(whole, count);
-        Draft draft = partial.maybeDraft();
+        Draft draft = partial.maybeDraft(null);
         if (draft != null) {
             assertThat(draft.state()).isEqualTo(walkedState(whole));
         }

@@ -106,9 +106,9 @@ final class BankApplication implements Invoking, Lifecycle, Encoding, Undoing {
     }
 
     @Override
-    public @Nullable Draft maybeDraft(Object body, byte[] last) {
+    public @Nullable Draft maybeDraft(Object body, byte[] last, byte @Nullable [] room) {
         if (!(body instanceof Account account)) {
-            return rest.encoding().maybeDraft(body, last);
+            return rest.encoding().maybeDraft(body, last, room);
         }
         byte[] state = account.toBytes();
         return () -> state;

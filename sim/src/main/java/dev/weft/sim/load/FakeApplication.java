@@ -92,8 +92,10 @@ final class FakeApplication implements Invoking, Lifecycle, Encoding, Undoing {
     }
 
     @Override
-    public @Nullable Draft maybeDraft(Object body, byte[] last) {
-        byte[] state = save(body);
+    public @Nullable Draft maybeDraft(Object body, byte[] last, byte @Nullable [] room) {
+        byte[] saved = save(body);
+        byte[] state = room != null && room.length == saved.length ? room : saved;
+        System.arraycopy(saved, 0, state, 0, saved.length);
         return takesShortWay(state) ? () -> state : null;
     }
 

@@ -98,7 +98,7 @@ final class FakeAttempts extends BriefCall {
 
         private void begin() {
             if (!frame.hasBody()) {
-                frame.bind(FakeApplication.bodyOf(attempt.ref, attempt.state));
+                frame.bind(FakeApplication.bodyOf(attempt.ref(), attempt.state()));
             }
             Attempt.Resumed from = attempt.resumed();
             if (from != null) {

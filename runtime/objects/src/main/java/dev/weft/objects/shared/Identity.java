@@ -39,6 +39,9 @@ public final class Identity {
     private static final AtomicReferenceFieldUpdater<Identity, PartOwner> OWNER =
             AtomicReferenceFieldUpdater.newUpdater(Identity.class, PartOwner.class, "owner");
 
+    private static final AtomicReferenceFieldUpdater<Identity, Rare> RARE =
+            AtomicReferenceFieldUpdater.newUpdater(Identity.class, Rare.class, "rare");
+
     /** What the write barrier keeps for a body. Only the barrier looks inside. */
     public interface PartOwner {}
 
@@ -48,9 +51,6 @@ public final class Identity {
     /** Whether this handle is the receiver in a copy of a reference such as {@code this::method}. */
     private boolean isBoundToOwnMethod;
 
-    /** The class of the callback whose copy was read with this handle for its {@code this}; null for none. */
-    private @Nullable Class<?> callback;
-
     /** Whether a thread has lent values from this body. Only that thread needs to see it. */
     private boolean hasLent;
 
@@ -59,15 +59,6 @@ public final class Identity {
 
     /** Whether its constructor is running. The first save follows it, and other threads cannot enter till then. */
     private volatile boolean constructing;
-
-    /** Null unless a method that still runs in it has deleted its object. */
-    private @Nullable Deletion deletion;
-
-    /** Null unless the body has been read only to be looked at, and so is never the live one. */
-    private @Nullable ScratchCopy scratch;
-
-    /** What its load has left to its first ordinary call; null for nothing. */
-    public volatile @Nullable DeferredOrders deferredOrders;
 
     /** Whether its load has given defaults to fields that the state lacked. */
     private boolean hasAddedFields;
@@ -81,14 +72,8 @@ public final class Identity {
     /** Whether a load gives its own transient fields values, so that it would not bring back a null, zero or false either. */
     private volatile boolean startsWithTransients;
 
-    /** Null until this body's code has used a cache of a plain object. */
-    private volatile @Nullable UsedCaches usedCaches;
-
     /** Some frame in this body. Threads race to set it, and each trusts it only if it is running there itself. */
     private @Nullable Frame cached;
-
-    /** The thread that is loading this body, if it may run its methods meanwhile. It does so as on a plain object. */
-    private @Nullable Thread loader;
 
     /** The state that the body was last written as or read from, and its objects in that. For the object's saver. */
     private byte @Nullable [] tableState;
@@ -99,16 +84,8 @@ public final class Identity {
     @SuppressWarnings("ArrayRecordComponent") // never compared
     private record Committed(byte[] state, @Nullable ObjectTable table) {}
 
-    private @Nullable Committed committed;
-
-    /** Null unless it is a plain body that has been saved with a large state. */
-    private @Nullable LargeState largeState;
-
     /** The objects of a table, by identity. */
     private record Listed(ObjectTable table, Set<Object> objects) {}
-
-    /** Made when a call beside a holder first asks. */
-    private @Nullable Listed listed;
 
     /** Null until the body's code has reached outside it. */
     private volatile @Nullable PartOwner owner;
@@ -121,23 +98,86 @@ public final class Identity {
         }
     }
 
-    /** Those that were taken in this body's frames; null for none. Changed under {@link #HOLDS}. */
-    private volatile @Nullable List<Hold> holds;
-
-    /** Those that this body's code has used, wherever they lie; null for none. A stamp has no owner, and is not saved. */
-    private volatile @Nullable Set<StampedLock> stampedLocks;
-
     /** Null unless it is a body that is plain. Once it is null in a body, it stays so. */
     private volatile @Nullable Admission admission;
 
     /** The object that relies on this body's being plain. Set under the loop lock. */
     private @Nullable ResidentObject plainIn;
 
-    private volatile @Nullable Consumer<Identity> atEndOfPlain;
+    /** What few instances have. Each call makes a handle and most load a body, so those are kept small. */
+    private static final class Rare {
+        /** For reading only. */
+        static final Rare NONE = new Rare();
+
+        /** The class of the callback whose copy was read with this handle for its {@code this}; null for none. */
+        @Nullable
+        Class<?> callback;
+
+        /** Null unless a method that still runs in it has deleted its object. */
+        @Nullable
+        Deletion deletion;
+
+        /** Null unless the body has been read only to be looked at, and so is never the live one. */
+        @Nullable
+        ScratchCopy scratch;
+
+        /** What its load has left to its first ordinary call; null for nothing. */
+        volatile @Nullable DeferredOrders deferredOrders;
+
+        /** Null until this body's code has used a cache of a plain object. */
+        volatile @Nullable UsedCaches usedCaches;
+
+        /** The thread that is loading this body, if it may run its methods meanwhile. It does so as on a plain object. */
+        @Nullable
+        Thread loader;
+
+        @Nullable
+        Committed committed;
+
+        /** Null unless it is a plain body that has been saved with a large state. */
+        @Nullable
+        LargeState largeState;
+
+        /** Made when a call beside a holder first asks. */
+        @Nullable
+        Listed listed;
+
+        /** Those that were taken in this body's frames; null for none. Changed under {@link #HOLDS}. */
+        volatile @Nullable List<Hold> holds;
+
+        /** Those that this body's code has used, wherever they lie; null for none. A stamp has no owner, and is not saved. */
+        volatile @Nullable Set<StampedLock> stampedLocks;
+
+        volatile @Nullable Consumer<Identity> atEndOfPlain;
+    }
+
+    private volatile @Nullable Rare rare;
 
     public Identity(SharedType type, Ref ref) {
         this.type = type;
         this.ref = ref;
+    }
+
+    private Rare rareOrNone() {
+        Rare parts = rare;
+        return parts == null ? Rare.NONE : parts;
+    }
+
+    private Rare rare() {
+        if (rare == null) {
+            RARE.compareAndSet(this, null, new Rare());
+        }
+        return Objects.requireNonNull(rare);
+    }
+
+    public @Nullable DeferredOrders deferredOrders() {
+        return rareOrNone().deferredOrders;
+    }
+
+    public void setDeferredOrders(@Nullable DeferredOrders orders) {
+        if (orders != null || rare != null) {
+            rare().deferredOrders = orders;
+        }
     }
 
     /** Whether it is a body of a plain class, and has met nothing that the proof does not cover. */
@@ -147,7 +187,7 @@ public final class Identity {
 
     /** As {@link #isPlain}. If it is, the code runs when that ends, before any unproved code does. */
     public boolean isPlainUntil(Consumer<Identity> atItsEnd) {
-        atEndOfPlain = atItsEnd;
+        rare().atEndOfPlain = atItsEnd;
         return isPlain();
     }
 
@@ -174,8 +214,8 @@ public final class Identity {
             FrameReports.endingPlain(resident);
         }
         admission = null;
-        largeState = null;
-        Consumer<Identity> owed = atEndOfPlain;
+        setLargeState(null);
+        Consumer<Identity> owed = rareOrNone().atEndOfPlain;
         if (owed != null) {
             owed.accept(this);
         }
@@ -205,7 +245,7 @@ public final class Identity {
 
     /** Whether it is no body, and no callback has it for its own object. */
     public boolean isMereHandle() {
-        return body == null && scratch == null && callback == null && !isBoundToOwnMethod;
+        return body == null && rareOrNone().scratch == null && rareOrNone().callback == null && !isBoundToOwnMethod;
     }
 
     public boolean isBoundToOwnMethod() {
@@ -217,11 +257,11 @@ public final class Identity {
     }
 
     public @Nullable Class<?> maybeCallback() {
-        return callback;
+        return rareOrNone().callback;
     }
 
     public void markAsThisOf(Class<?> callbackType) {
-        callback = callbackType;
+        rare().callback = callbackType;
     }
 
     public boolean hasLent() {
@@ -242,32 +282,35 @@ public final class Identity {
     }
 
     public @Nullable Deletion deletion() {
-        return deletion;
+        return rareOrNone().deletion;
     }
 
     public void setDeletion(Deletion deletion) {
-        this.deletion = deletion;
+        rare().deletion = deletion;
     }
 
     /** Null unless this is a scratch copy that the calling code may use as a plain object. */
     public @Nullable ScratchCopy scratchHere() {
+        ScratchCopy scratch = rareOrNone().scratch;
         return scratch != null && scratch.isPlainHere() ? scratch : null;
     }
 
     /** Null unless this is a scratch copy that its lambdas and inner objects may use as a plain object on any thread. */
     public @Nullable ScratchCopy scratchForOwnLambdas() {
+        ScratchCopy scratch = rareOrNone().scratch;
         return scratch != null && scratch.admitsOwnLambdas() ? scratch : null;
     }
 
     /** Comes before this leads a thread to the real object. */
     public void usingAsHandle() {
+        ScratchCopy scratch = rareOrNone().scratch;
         if (scratch != null) {
             scratch.awaitEnd();
         }
     }
 
     void markScratch(ScratchCopy copy) {
-        scratch = copy;
+        rare().scratch = copy;
         dropped = true;
     }
 
@@ -280,7 +323,7 @@ public final class Identity {
     }
 
     public void setLoader(@Nullable Thread thread) {
-        loader = thread;
+        rare().loader = thread;
     }
 
     public void markDropped() {
@@ -308,11 +351,14 @@ public final class Identity {
     public void putTable(byte[] state, @Nullable ObjectTable objects) {
         tableState = state;
         table = objects;
-        committed = null;
-        listed = null;
-        UsedCaches used = usedCaches;
-        if (used != null) {
-            used.saved(objects);
+        Rare parts = rare;
+        if (parts != null) {
+            parts.committed = null;
+            parts.listed = null;
+            UsedCaches used = parts.usedCaches;
+            if (used != null) {
+                used.saved(objects);
+            }
         }
     }
 
@@ -328,11 +374,13 @@ public final class Identity {
     }
 
     public @Nullable LargeState largeState() {
-        return largeState;
+        return rareOrNone().largeState;
     }
 
     public void setLargeState(@Nullable LargeState large) {
-        largeState = large;
+        if (large != null || rare != null) {
+            rare().largeState = large;
+        }
     }
 
     /** Runs a transaction's save, after which the table of the committed state is still known. */
@@ -341,7 +389,7 @@ public final class Identity {
         try {
             return save.get();
         } finally {
-            committed = kept;
+            rare().committed = kept;
         }
     }
 
@@ -350,14 +398,14 @@ public final class Identity {
         if (Arrays.equals(tableState, state)) {
             return table;
         }
-        Committed kept = committed;
+        Committed kept = rareOrNone().committed;
         return kept != null && Arrays.equals(kept.state, state) ? kept.table : null;
     }
 
     /** Whether the object was in the body when it was last written as that state, or read from it. */
     public boolean wasPart(byte[] state, Object object) {
-        Listed listed = this.listed;
-        if (listed == null || listed.table() != this.table || committed != null) {
+        Listed known = rareOrNone().listed;
+        if (known == null || known.table() != this.table || rareOrNone().committed != null) {
             ObjectTable table = maybeTable(state);
             if (table == null) {
                 return false;
@@ -367,10 +415,10 @@ public final class Identity {
             Reachable.walk(
                     table.objects().stream().skip(1).toArray(),
                     value -> !Immutables.isAtom(value) && objects.add(value));
-            listed = new Listed(table, objects);
-            this.listed = listed;
+            known = new Listed(table, objects);
+            rare().listed = known;
         }
-        return listed.objects().contains(object);
+        return known.objects().contains(object);
     }
 
     /** The calling thread's innermost frame, if that is in this very body. */
@@ -380,7 +428,7 @@ public final class Identity {
     }
 
     private @Nullable Frame findFrame() {
-        if (loader == Thread.currentThread()) {
+        if (rareOrNone().loader == Thread.currentThread()) {
             return FieldMarks.PLAIN;
         }
         ScratchCopy copy = scratchHere();
@@ -415,7 +463,7 @@ public final class Identity {
         if (type.hasUnsavedState(own) || stampsOut() > 0) {
             return Retention.ALWAYS;
         }
-        UsedCaches used = usedCaches;
+        UsedCaches used = rareOrNone().usedCaches;
         return spawned || startsWithTransients || (used != null && used.anyIn(own))
                 ? Retention.WHILE_THERE_IS_ROOM
                 : Retention.NOT_AT_ALL;
@@ -430,27 +478,27 @@ public final class Identity {
 
     /** This body's code is about to read or assign a transient field of a plain object, which may be a part. */
     public void usingTransient(Object owner, @Nullable String field, boolean assigns) {
-        UsedCaches used = usedCaches;
+        UsedCaches used = rareOrNone().usedCaches;
         if ((used == null || !used.covers(owner.getClass())) && Caches.isUse(owner, field, assigns)) {
             usedCaches().add(owner.getClass());
         }
     }
 
     private synchronized UsedCaches usedCaches() {
-        UsedCaches used = Objects.requireNonNullElseGet(usedCaches, UsedCaches::new);
-        usedCaches = used;
+        UsedCaches used = Objects.requireNonNullElseGet(rareOrNone().usedCaches, UsedCaches::new);
+        rare().usedCaches = used;
         return used;
     }
 
     public synchronized void using(StampedLock lock) {
-        Set<StampedLock> all =
-                Objects.requireNonNullElseGet(stampedLocks, () -> Collections.newSetFromMap(new WeakHashMap<>()));
+        Set<StampedLock> all = Objects.requireNonNullElseGet(
+                rareOrNone().stampedLocks, () -> Collections.newSetFromMap(new WeakHashMap<>()));
         all.add(lock);
-        stampedLocks = all;
+        rare().stampedLocks = all;
     }
 
     public int stampsOut() {
-        Set<StampedLock> all = stampedLocks;
+        Set<StampedLock> all = rareOrNone().stampedLocks;
         if (all == null) {
             return 0;
         }
@@ -463,9 +511,9 @@ public final class Identity {
 
     public void locked(Hold hold) {
         try (var _ = HOLDS.lock()) {
-            List<Hold> all = Objects.requireNonNullElseGet(holds, ArrayList::new);
+            List<Hold> all = Objects.requireNonNullElseGet(rareOrNone().holds, ArrayList::new);
             all.add(hold);
-            holds = all;
+            rare().holds = all;
         }
     }
 
@@ -477,26 +525,26 @@ public final class Identity {
     }
 
     private void remove(Hold hold) {
-        List<Hold> all = holds;
+        List<Hold> all = rareOrNone().holds;
         if (all != null) {
             int index = all.size() - 1;
             while (index >= 0 && !all.get(index).isLike(hold)) {
                 index--;
             }
             all.remove(index < 0 ? all.size() - 1 : index);
-            holds = all.isEmpty() ? null : all;
+            rare().holds = all.isEmpty() ? null : all;
         }
     }
 
     public boolean isLockedBy(Thread thread) {
         try (var _ = HOLDS.lock()) {
-            List<Hold> all = holds;
+            List<Hold> all = rareOrNone().holds;
             return all != null && all.stream().anyMatch(hold -> hold.thread == thread);
         }
     }
 
     public boolean holdsLocks() {
-        return holds != null;
+        return rareOrNone().holds != null;
     }
 
     /** The oldest comes first. */
@@ -507,7 +555,7 @@ public final class Identity {
     }
 
     private List<Hold> ownHolds(ThreadId holder) {
-        List<Hold> all = Objects.requireNonNullElse(holds, List.of());
+        List<Hold> all = Objects.requireNonNullElse(rareOrNone().holds, List.of());
         return all.stream().filter(hold -> holder.equals(hold.holder)).toList();
     }
 

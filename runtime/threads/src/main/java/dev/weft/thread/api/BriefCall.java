@@ -47,7 +47,7 @@ public abstract class BriefCall {
 
     /** The state of the attempt's body at a release; see {@link Encoding#maybeDraft}. */
     public @Nullable Draft maybeDraft(Attempt attempt, Encoding encoding) {
-        return encoding.maybeDraft(attempt.frame.body(), attempt.state);
+        return encoding.maybeDraft(attempt.frame.body(), attempt.state(), attempt.takeRoom());
     }
 
     /** Comes once for each stretch. */

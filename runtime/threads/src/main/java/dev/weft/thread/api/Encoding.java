@@ -12,8 +12,11 @@ public interface Encoding {
     /** The body's state. Unchanged state gives equal bytes. Throws an error that names a field that cannot be saved. */
     byte[] save(Object body);
 
-    /** As {@link #save}, while other threads may be changing the body. It throws no refusal. Null if only a save will do. */
-    default @Nullable Draft maybeDraft(Object body, byte[] last) {
+    /** As {@link #save}, while other threads may be changing the body. It throws no refusal. Null if only a save will do.
+     *
+     * @param room an array as long as the last state, which may be overwritten and become the new one
+     */
+    default @Nullable Draft maybeDraft(Object body, byte[] last, byte @Nullable [] room) {
         return null;
     }
 

@@ -19,8 +19,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BriefVisit extends Attempt {
     private final BriefVisits visits;
-    final BriefCall call;
-    final int shard;
+    BriefCall call;
+    Ref ref;
+    int shard;
+    private byte[] request;
+    byte[] state;
+    boolean keepsBody;
 
     /** The thread's segment on this member, if it has one. */
     @Nullable
@@ -57,8 +61,20 @@ public final class BriefVisit extends Attempt {
     @Nullable
     ResidentObject resident;
 
-    BriefVisit(
-            BriefVisits visits,
+    /** Null unless its states are to be in arrays that are used again. It is then the one that was offered for the next state. */
+    byte @Nullable [] spareState;
+
+    boolean isKept;
+
+    /** It has been kept, and its object is not in the heap. So nothing refers to its states. */
+    boolean leavesNoState;
+
+    @SuppressWarnings("NullAway.Init") // it has a call whenever it is in use
+    BriefVisit(BriefVisits visits) {
+        this.visits = visits;
+    }
+
+    void open(
             BriefCall call,
             Ref ref,
             int shard,
@@ -66,10 +82,59 @@ public final class BriefVisit extends Attempt {
             byte[] state,
             @Nullable Object body,
             boolean keepsBody) {
-        super(ref, request, state, body, keepsBody);
-        this.visits = visits;
+        open(ref, body);
+        this.ref = ref;
+        this.request = request;
+        this.state = state;
+        this.keepsBody = keepsBody;
         this.call = call;
         this.shard = shard;
+    }
+
+    @Override
+    public byte[] request() {
+        return request;
+    }
+
+    @Override
+    public byte[] state() {
+        return state;
+    }
+
+    @Override
+    public boolean keepsBody() {
+        return keepsBody;
+    }
+
+    void beginWithRoom(byte[] array) {
+        spareState = array;
+        offerRoom(array);
+    }
+
+    @Override
+    @SuppressWarnings("NullAway") // see the constructor
+    protected void clear() {
+        super.clear();
+        call = null;
+        ref = null;
+        request = null;
+        state = null;
+        keepsBody = false;
+        shard = 0;
+        own = null;
+        readAt = 0;
+        endedBefore = 0;
+        wasHolding = false;
+        deps = RecordSet.NONE;
+        seen = RecordSet.NONE;
+        hasWritten = false;
+        journey = null;
+        finished = null;
+        heldState = null;
+        resident = null;
+        spareState = null;
+        isKept = false;
+        leavesNoState = false;
     }
 
     void beginWithHolds(int count) {

@@ -53,6 +53,11 @@ public final class BriefVisits {
     private final ShardWriter writer;
     private final Monitors monitors;
 
+    private final SpareStates spareStates = new SpareStates();
+
+    /** Visits mostly follow each other, so one will do. */
+    private @Nullable BriefVisit spare;
+
     public BriefVisits(
             LocalMember local,
             Application app,
@@ -115,7 +120,8 @@ public final class BriefVisits {
                 || !(resident != null ? isFree(resident, own) : local.shards().isAtHand(shard, ref))) {
             return null;
         }
-        byte[] state = resident != null ? resident.liveState() : residents.stored(ref, shard, MOST_STATE_BYTES);
+        byte[] state =
+                resident != null ? resident.liveState() : residents.stored(ref, shard, MOST_STATE_BYTES, spareStates);
         if (state == null || state.length > MOST_STATE_BYTES || Intent.isOne(state)) {
             if (resident == null) {
                 call.lost(false, 0, false);
@@ -124,7 +130,12 @@ public final class BriefVisits {
         }
         Object body = resident == null || resident.users() > 0 ? null : resident.takeBody();
         boolean keepsBody = resident != null || residents.isWorthKeeping(ref, state.length);
-        BriefVisit visit = new BriefVisit(this, call, ref, shard, request, state, body, keepsBody);
+        BriefVisit visit = spare != null ? spare : new BriefVisit(this);
+        spare = null;
+        visit.open(call, ref, shard, request, state, body, keepsBody);
+        if (!keepsBody && state.length <= SpareStates.MOST_BYTES) {
+            visit.beginWithRoom(spareStates.apply(state.length));
+        }
         visit.own = own;
         visit.deps = deps;
         visit.seen = residents.depsOf(ref, shard, resident);
@@ -133,6 +144,19 @@ public final class BriefVisits {
         visit.wasHolding = resident != null && resident.holder() != null;
         visit.beginWithHolds(visit.wasHolding ? 1 : 0);
         return visit;
+    }
+
+    /** Under the lock. The visit has been closed, and the caller has done with it. One that was lost may have broken off anywhere, and is not used again. */
+    void giveBack(BriefVisit visit) {
+        if (!visit.isKept) {
+            return;
+        }
+        if (visit.leavesNoState && visit.spareState != null) {
+            spareStates.add(visit.state);
+            spareStates.add(visit.spareState);
+        }
+        visit.clear();
+        spare = visit;
     }
 
     /** Whether the object is this node's to serve, and no fault keeps threads out of it. */
@@ -155,6 +179,7 @@ public final class BriefVisits {
         boolean isKept = visit.ending() != Attempt.Ending.NEEDS_THREAD
                 && (visit.ending() == Attempt.Ending.WAITS || LargeTransfers.countedBytes(visit.reply()) == 0)
                 && commit(visit);
+        visit.isKept = isKept;
         if (isKept) {
             visit.call.kept(visit);
         } else {
@@ -203,6 +228,8 @@ public final class BriefVisits {
         } else if (resident != null) {
             var _ = resident.takeBody(); // it has come into the heap meanwhile
             resident.setState(state);
+        } else {
+            visit.leavesNoState = true;
         }
         return true;
     }
@@ -218,7 +245,8 @@ public final class BriefVisits {
                 && (local.shards().written(visit.shard) == visit.readAt
                         || (local.shards().isAtHand(visit.shard, visit.ref)
                                 && Arrays.equals(
-                                        residents.stored(visit.ref, visit.shard, MOST_STATE_BYTES), visit.state)));
+                                        residents.stored(visit.ref, visit.shard, MOST_STATE_BYTES, byte[]::new),
+                                        visit.state)));
     }
 
     /**

@@ -2,6 +2,7 @@ package dev.weft.thread.call;
 
 import dev.weft.loop.Loop;
 import dev.weft.model.Ref;
+import dev.weft.model.ThreadId;
 import dev.weft.thread.api.BriefCall;
 import dev.weft.thread.head.Journey;
 import dev.weft.thread.message.Baggage;
@@ -15,29 +16,44 @@ import dev.weft.thread.records.RecordSet;
 import dev.weft.thread.state.SaveWait;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.UnlistedHead;
+import dev.weft.wire.In;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * All that this member has of a thread whose call has just come. Each protocol judges it by this alone, and most calls need no more; see
  * {@link PassingHeads}. While it is unlisted it is also its own job. Guarded by the loop lock.
+ *
+ * <p>A head is used again for other threads' calls. So whatever outlasts it gets copies of its chain and its tails, and keeps neither it nor its baggage.
  */
+@SuppressWarnings("NullAway.Init") // it has a call whenever it is in use
 final class Head extends UnlistedHead implements Loop.Gate, BooleanSupplier {
+    /** Enough for a dozen tails of one method. */
+    private static final int TAIL_ROOM_BYTES = 768;
+
     private final PassingHeads passing;
 
-    /** The member that awaits the answer. If the call has travelled, that is its base, which has not sent it. */
-    final long caller;
+    ThreadId thread;
+    long arrivedNanos;
 
-    final CallChain chain;
-    final Baggage baggage;
-    final Op op;
-    final int delayMillis;
+    /** The member that awaits the answer. If the call has travelled, that is its base, which has not sent it. */
+    long caller;
+
+    final CallChain chain = new CallChain(0);
+    final Baggage baggage = new Baggage();
+
+    /** Where its journey has its tails, if they fit. */
+    final byte[] tailRoom = new byte[TAIL_ROOM_BYTES];
+
+    Op op;
+    int delayMillis;
 
     /** The thread's count of hops when it came. */
-    final long hop;
+    long hop;
 
     /** Whether it has travelled here, so that its base does not know where it is. */
-    final boolean hasTravelled;
+    boolean hasTravelled;
 
     // Its call. When a frame leaves here, that frame's last call takes the place.
     int depth;
@@ -82,14 +98,21 @@ final class Head extends UnlistedHead implements Loop.Gate, BooleanSupplier {
     /** It has left, or is its segment's. */
     boolean isOver;
 
-    Head(PassingHeads passing, long from, Call call, long nowNanos) {
-        super(call.thread(), nowNanos);
+    /** It is among the {@link SpareHeads}. */
+    boolean isSpare;
+
+    Head(PassingHeads passing) {
         this.passing = passing;
-        baggage = call.baggage();
+    }
+
+    /** Makes one that is new or {@linkplain #clear cleared} the head that a message has brought. */
+    void read(long from, In in, IntFunction<Op> ops, long nowNanos) {
+        Call call = Call.read(in, ops, chain, baggage, tailRoom);
+        begin(call.thread(), nowNanos);
         Travel travel = baggage.travel();
         hasTravelled = travel != null;
         caller = travel == null ? from : travel.base();
-        chain = call.callChain();
+
         op = call.op();
         delayMillis = call.delayMillis();
         hop = baggage.passed().hops;
@@ -98,12 +121,10 @@ final class Head extends UnlistedHead implements Loop.Gate, BooleanSupplier {
         payload = call.payload();
     }
 
-    /** For a call whose frame has just ended in an attempt, and whose head has left its segment with that chain and baggage. */
-    Head(PassingHeads passing, IncomingCalls.Incoming call, CallChain chain, Baggage baggage, long nowNanos) {
-        super(call.segment.id, nowNanos);
-        this.passing = passing;
-        this.chain = chain;
-        this.baggage = baggage;
+    /** For a call whose frame has just ended in an attempt, and whose head has left its segment with this one's baggage. */
+    void takeFrom(IncomingCalls.Incoming call, long nowNanos) {
+        begin(call.segment.id, nowNanos);
+        chain.copyFrom(call.segment.callChain());
         hasTravelled = Settling.hasTravelled(call.journey);
         caller = call.caller;
         op = call.op;
@@ -118,9 +139,42 @@ final class Head extends UnlistedHead implements Loop.Gate, BooleanSupplier {
         openedNanos = nowNanos;
     }
 
+    private void begin(ThreadId id, long nowNanos) {
+        thread = id;
+        arrivedNanos = nowNanos;
+        awaitsSave = false;
+        isOver = false;
+    }
+
+    /** Forgets all that a next beginning may not set, and keeps nothing large alive. Until then it stays over. */
+    void clear() {
+        baggage.clear();
+        payload = Reply.EMPTY;
+        journey = null;
+        reply = null;
+        deps = RecordSet.NONE;
+        writtenShard = SaveWait.NO_SHARD;
+        progressMillis = 0;
+        behind = null;
+        call = null;
+        shard = 0;
+        visit = null;
+        openedNanos = 0;
+    }
+
     /** As its segment would have them. */
     Passed passed() {
         return behind == null || hop == 0 ? baggage.passed() : behind.passedOfCall(baggage.passed());
+    }
+
+    @Override
+    public ThreadId thread() {
+        return thread;
+    }
+
+    @Override
+    public long arrivedNanos() {
+        return arrivedNanos;
     }
 
     @Override

@@ -69,7 +69,7 @@ public final class Journeys {
     }
 
     private static boolean hasRoomForTail(@Nullable Journey journey, int depth) {
-        return (journey == null || journey.tails().length < MOST_TAIL_BYTES) && depth < Limits.CALL_DEPTH;
+        return (journey == null || journey.tailBytes() < MOST_TAIL_BYTES) && depth < Limits.CALL_DEPTH;
     }
 
     /** The protocols of private locks, transactions, loads and parallel streams know only calls that stay with their callees. */
@@ -87,7 +87,13 @@ public final class Journeys {
         long now = local.loop.heldNanos();
         long onTheWay = Math.max(0, local.membership.nanosSince(travel.sentAt(), now));
         return new Journey(
-                travel.base(), travel.baseDepth(), hop, null, now - onTheWay - travel.elapsedNanos(), travel.tails());
+                travel.base(),
+                travel.baseDepth(),
+                hop,
+                null,
+                now - onTheWay - travel.elapsedNanos(),
+                travel.tails(),
+                travel.tailBytes());
     }
 
     /** The head, which has that journey, is being listed. Gives the segment's own. */
@@ -101,7 +107,7 @@ public final class Journeys {
     static Journey addTail(Incoming call, byte[] rest, long now) {
         Journey journey = call.journey;
         if (journey == null) {
-            journey = new Journey(call.caller, call.depth, call.hop, call.segment.journey(), now, Bytes.NONE);
+            journey = new Journey(call.caller, call.depth, call.hop, call.segment.journey(), now, Bytes.NONE, 0);
             call.segment.setJourney(journey);
         }
         if (rest.length == 0) {
@@ -124,7 +130,7 @@ public final class Journeys {
     static Journey addTail(Head head, byte[] rest, long ranNanos, long now) {
         Journey journey = head.journey;
         if (journey == null) {
-            journey = new Journey(head.caller, head.depth, head.hop, null, now, Bytes.NONE);
+            journey = new Journey(head.caller, head.depth, head.hop, null, now, head.tailRoom, 0);
         }
         journey.add(new Tail(head.ref, rest, Math.max(0, now - journey.beganNanos), ranNanos, 0, 0, 0));
         return journey;
@@ -136,7 +142,7 @@ public final class Journeys {
                 && mayTravel(call.segment)
                 && call.payload.length <= LargeTransfers.LARGEST_WHOLE_BYTES
                 && (call.owner == call.tailsAcceptedBy
-                        || Objects.requireNonNull(call.journey).tails().length == 0
+                        || Objects.requireNonNull(call.journey).tailBytes() == 0
                         || canFinishOn(call.owner));
     }
 
@@ -156,7 +162,8 @@ public final class Journeys {
         return new Travel(
                 base,
                 journey.baseDepth,
-                journey.tails(),
+                journey.array(),
+                journey.tailBytes(),
                 Math.max(0, now - journey.beganNanos),
                 local.membership.toLatestClusterTime(now));
     }
@@ -186,7 +193,7 @@ public final class Journeys {
     record Finished(List<Tail> tails, MethodName[] methods, long[] nanos) {}
 
     static Finished finish(Loop loop, Journey journey, Tails.Ending ending) {
-        List<Tail> tails = Tail.readAll(journey.tails());
+        List<Tail> tails = Tail.readAll(journey.array(), journey.tailBytes());
         MethodName[] methods = new MethodName[tails.size()];
         long[] nanos = new long[methods.length + 1];
         nanos[0] = loop.nanoTime();

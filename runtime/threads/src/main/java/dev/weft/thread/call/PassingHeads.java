@@ -33,6 +33,7 @@ public final class PassingHeads {
     private final ClassLoader loader;
     private final RestingFrames resting;
     final Attaching attaching;
+    final SpareHeads spares = new SpareHeads(this);
 
     public PassingHeads(
             LocalMember local,
@@ -68,7 +69,9 @@ public final class PassingHeads {
             unlisted.add(head);
             lobby.receive(head);
         } else {
+            head.isOver = true;
             incoming.receive(head);
+            spares.giveBack(head);
         }
     }
 
@@ -103,6 +106,9 @@ public final class PassingHeads {
         boolean isOpen;
         try (var _ = local.loop.lock()) {
             isOpen = !head.isOver && open(head) != null;
+            if (!isOpen) {
+                endJob(head);
+            }
         }
         if (isOpen) {
             runVisits(head);
@@ -117,7 +123,17 @@ public final class PassingHeads {
             visit.run();
             try (var _ = local.loop.lock()) {
                 visit = close(head, visit);
+                if (visit == null) {
+                    endJob(head);
+                }
             }
+        }
+    }
+
+    /** The calling thread has done with the head. One that has begun to wait for a save is given back when that is over. */
+    private void endJob(Head head) {
+        if (!head.awaitsSave) {
+            spares.giveBack(head);
         }
     }
 
@@ -152,6 +168,7 @@ public final class PassingHeads {
         if (!head.isOver && visit.stays()) {
             end(head);
             resting.begin(head, visit);
+            visits.giveBack(visit);
             return null;
         }
         Ending ending = visit.close();
@@ -169,6 +186,7 @@ public final class PassingHeads {
             head.journey = Journeys.addTail(head, visit.rest(), now - head.openedNanos, now);
         }
         takeOutcome(head, visit);
+        visits.giveBack(visit);
         return goOn(head);
     }
 
@@ -176,12 +194,18 @@ public final class PassingHeads {
     @Nullable
     BriefVisit takeOver(Head head, BriefVisit ended) {
         takeOutcome(head, ended);
+        visits.giveBack(ended);
         unlisted.add(head);
-        if (!heads.mayStayUnlisted(head) || !heads.letsPass(head)) {
+        BriefVisit next = null;
+        if (heads.mayStayUnlisted(head) && heads.letsPass(head)) {
+            next = goOn(head);
+        } else {
             giveUp(head);
-            return null;
         }
-        return goOn(head);
+        if (next == null) {
+            endJob(head);
+        }
+        return next;
     }
 
     /** The frame has its reply. Or it has left, and its last call takes the place of its own. */
@@ -219,7 +243,7 @@ public final class PassingHeads {
         Reply reply = head.reply;
         Journey journey = head.journey;
         boolean canGo = reply != null
-                ? journey == null || journey.tails().length == 0
+                ? journey == null || journey.tailBytes() == 0
                 : to != 0 && to != local.self && journeys.canFinishOn(to);
         if (!canGo || attaching.isDue()) {
             giveUp(head);
@@ -238,13 +262,11 @@ public final class PassingHeads {
 
     /** The save may also have been given up. */
     private void saved(Head head) {
-        if (head.isOver) {
-            return;
-        }
-        if (sets.isSaved(head.deps) && heads.letsPass(head)) {
+        if (!head.isOver && sets.isSaved(head.deps) && heads.letsPass(head)) {
             leave(head, head.reply != null ? head.caller : owners.guess(head.ref, head.chain));
         } else {
             giveUp(head);
         }
+        spares.giveBack(head);
     }
 }

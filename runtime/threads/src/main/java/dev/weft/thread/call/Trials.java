@@ -236,6 +236,7 @@ public final class Trials {
         }
         segment.trialKept();
         if (!resting.goOn(frame, visit, job.holds, job.openedNanos)) {
+            visits.giveBack(visit);
             return null;
         }
         Head head = incoming.unlist((Incoming) frame.operation(), passing);

@@ -313,7 +313,7 @@ public final class Heartbeats {
         queues.tick();
         // The time limits on a save count from when its wait is listed.
         segments.unlisted.listIf(
-                head -> now - head.arrivedNanos > (head.awaitsSave() ? Limits.TICK_NANOS : LONGEST_UNLISTED_NANOS));
+                head -> now - head.arrivedNanos() > (head.awaitsSave() ? Limits.TICK_NANOS : LONGEST_UNLISTED_NANOS));
         pressed.removeIf(segment -> !awaitsReport(segment));
         if (!scan.isUnderWay() && (vouchers.takeHeadUncovered() || now - nextScanNanos >= 0)) {
             nextScanNanos = now + PERIOD_NANOS - Limits.TICK_NANOS / 2;
@@ -339,7 +339,7 @@ public final class Heartbeats {
     /** To list every head of a busy member would only add to its load, so its origins hear of that here. */
     private boolean needsExamining(UnlistedHead head, long now) {
         if (pauses.isBusy()) {
-            headsOf(head.thread.origin());
+            headsOf(head.thread().origin());
         }
         return local.membership.nanosUntil(head.vouchedUntil(), now) < HELD_NANOS;
     }

@@ -2,15 +2,16 @@ package dev.weft.thread.fencing;
 
 import dev.weft.model.ThreadId;
 import dev.weft.thread.fencing.PointerMessages.Doubt;
+import dev.weft.wire.In;
 import org.jspecify.annotations.Nullable;
 
 /** Where a call has gone that came to this member with that hop; see {@link Pointers}. The thread, the depth and the hop name it. */
 final class Pointer {
     // The ID is taken apart, so that a pointer is one object and keeps no other alive.
-    private final long origin;
-    private final long number;
-    private final int depth;
-    private final long hop;
+    private long origin;
+    private long number;
+    private int depth;
+    private long hop;
 
     final long base;
     final long next;
@@ -32,6 +33,16 @@ final class Pointer {
     /** One to search by. */
     static Pointer named(ThreadId thread, int depth, long hop) {
         return new Pointer(thread, depth, hop, 0, 0, 0);
+    }
+
+    /** Makes one that is only for searches name the pointer that comes next in a {@link PointerMessages.Release}. */
+    Pointer readName(In in) {
+        ThreadId thread = ThreadId.read(in);
+        origin = thread.origin();
+        number = thread.number();
+        depth = in.count();
+        hop = in.varint();
+        return this;
     }
 
     ThreadId thread() {

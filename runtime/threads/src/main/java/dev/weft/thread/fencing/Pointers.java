@@ -72,8 +72,9 @@ public final class Pointers {
     }
 
     private void released(In in) {
+        Pointer name = Pointer.named(new ThreadId(0, 0), 0, 0);
         while (in.remaining() > 0) {
-            forget(Pointer.named(ThreadId.read(in), in.count(), in.varint()));
+            forget(name.readName(in));
         }
     }
 

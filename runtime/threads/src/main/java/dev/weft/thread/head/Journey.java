@@ -2,6 +2,7 @@ package dev.weft.thread.head;
 
 import dev.weft.thread.message.Tail;
 import dev.weft.wire.Bytes;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,34 +24,54 @@ public class Journey {
     /** The time of this member's clock from which the tails' times count. */
     public final long beganNanos;
 
-    /** See {@link Tail}. */
+    /** See {@link Tail}. They are the first so many bytes, which never change. Another thread reads the length first, since that is written last. */
     private byte[] tails;
 
-    public Journey(long base, int baseDepth, long hop, @Nullable Journey outer, long beganNanos, byte[] tails) {
+    private volatile int tailBytes;
+
+    /** The array is its own, as long as it lasts. */
+    public Journey(
+            long base, int baseDepth, long hop, @Nullable Journey outer, long beganNanos, byte[] tails, int tailBytes) {
         this.base = base;
         this.baseDepth = baseDepth;
         this.hop = hop;
         this.outer = outer;
         this.beganNanos = beganNanos;
         this.tails = tails;
+        this.tailBytes = tailBytes;
     }
 
-    /** The same stay, inside that one. */
+    /** The same stay, inside that one. It shares no array with the other. */
     public Journey(Journey same, @Nullable Journey outer) {
-        this(same.base, same.baseDepth, same.hop, outer, same.beganNanos, same.tails);
+        this(same.base, same.baseDepth, same.hop, outer, same.beganNanos, same.tails(), same.tailBytes);
     }
 
+    /** A copy of them. */
     public final byte[] tails() {
+        int length = tailBytes;
+        return length == 0 ? Bytes.NONE : Bytes.copy(tails, 0, length);
+    }
+
+    public final int tailBytes() {
+        return tailBytes;
+    }
+
+    /** The array that begins with the tails. It must not be kept beyond the journey. */
+    public final byte[] array() {
         return tails;
     }
 
     /** Its tails have had the reply. */
     public final void dropTails() {
-        tails = Bytes.NONE;
+        tailBytes = 0;
     }
 
     /** Makes it the innermost. */
     public final void add(Tail tail) {
-        tails = tail.inside(tails);
+        int length = tailBytes;
+        if (tails.length < length + tail.mostBytes()) {
+            tails = Arrays.copyOf(tails, length + tail.mostBytes());
+        }
+        tailBytes = tail.putInside(tails, length);
     }
 }

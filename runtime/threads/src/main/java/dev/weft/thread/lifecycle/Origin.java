@@ -115,7 +115,7 @@ public final class Origin {
             @Nullable String name, Callable<?> task, Function<Outcome, byte[]> outcomeEncoder, long askedNanos) {
         encoder = outcomeEncoder;
         admission.starting(local.loop.heldNanos());
-        ThreadSegment started = spawn(name, segment -> task);
+        ThreadSegment started = spawn(create(false, name), task);
         started.waitedToJoin((int) (Math.max(0, joinedNanos - askedNanos) / Limits.MILLI));
         Lifetime lifetime = Objects.requireNonNull(started.lifetime());
         lifetime.setQueuedNanos(Math.min(lifetime.startNanos - askedNanos, lifetime.startNanos - joinedNanos));
@@ -147,7 +147,8 @@ public final class Origin {
     }
 
     public ThreadSegment startInternal(String name, Consumer<ThreadSegment> work) {
-        ThreadSegment started = spawn(name, segment -> () -> {
+        ThreadSegment segment = create(false, name);
+        ThreadSegment started = spawn(segment, () -> {
             try {
                 work.accept(segment);
             } catch (OutOfMemoryError e) {
@@ -160,12 +161,11 @@ public final class Origin {
         return started;
     }
 
-    private ThreadSegment spawn(@Nullable String name, Function<ThreadSegment, Callable<?>> task) {
-        ThreadSegment segment = create(false, name);
+    private ThreadSegment spawn(ThreadSegment segment, Callable<?> task) {
         meters.started();
         inFlight.started();
         notBegun++;
-        segments.newThread(segment, () -> run(segment, task.apply(segment))).start();
+        segments.newThread(segment, () -> run(segment, task)).start();
         return segment;
     }
 

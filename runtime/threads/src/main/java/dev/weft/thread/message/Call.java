@@ -35,14 +35,19 @@ public record Call(
 
     /** The function gives the operation that has a tag. */
     public static Call read(In in, IntFunction<Op> ops) {
+        return read(in, ops, new CallChain(0), new Baggage(), Bytes.NONE);
+    }
+
+    /** The same, into a chain and baggage that have been used before. The tails go into that array if they fit. */
+    public static Call read(In in, IntFunction<Op> ops, CallChain chain, Baggage baggage, byte[] tailRoom) {
         int at = in.skip(FIXED_BYTES);
         byte[] bytes = in.array();
         return new Call(
                 new ThreadId(Bytes.i64(bytes, at + ORIGIN), Bytes.i64(bytes, at + NUMBER)),
                 Bytes.i32(bytes, at + DEPTH),
                 Bytes.i32(bytes, at + DELAY),
-                CallChain.read(in),
-                Baggage.read(in),
+                chain.readAgain(in),
+                Baggage.read(in, baggage.clear(), tailRoom),
                 ops.apply(bytes[at + OP] & 0xFF),
                 new Ref(
                         in.raw(Bytes.i32(bytes, at + REF_BYTES)),

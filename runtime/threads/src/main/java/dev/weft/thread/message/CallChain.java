@@ -38,19 +38,42 @@ public final class CallChain implements Writable {
         entries = new long[2 * capacity];
     }
 
+    private CallChain(long[] entries) {
+        this.entries = entries;
+    }
+
     public static CallChain read(In in) {
+        return new CallChain(Baggage.NONE).readAgain(in);
+    }
+
+    /** Forgets all that it had, and becomes the chain that comes next. */
+    CallChain readAgain(In in) {
         int header = in.count();
         int size = header >>> 1;
         int at = in.skip(Math.multiplyExact(size, ENTRY_BYTES));
         byte[] bytes = in.array();
-        CallChain callChain = new CallChain(size + 2);
-        long[] entries = callChain.entries;
+        long[] entries = startAgain(size, (header & 1) != 0);
         for (int i = 0; i < 2 * size; i++) {
             entries[i] = Bytes.i64(bytes, at + i * Long.BYTES);
         }
-        callChain.size = size;
-        callChain.areOuterPartsQuiet = (header & 1) != 0;
-        return callChain;
+        return this;
+    }
+
+    /** Forgets all that it had, and becomes as the other's {@link #first} would be if that took all. */
+    public void copyFrom(CallChain other) {
+        System.arraycopy(other.entries, 0, startAgain(other.size, other.areOuterPartsQuiet), 0, 2 * other.size);
+    }
+
+    /** Gives the array, whose first so many entries the caller must fill. */
+    private long[] startAgain(int count, boolean areQuiet) {
+        if (entries.length < 2 * count) {
+            entries = new long[2 * count + 4];
+        }
+        size = count;
+        kept = 0;
+        areOuterPartsQuiet = areQuiet;
+        isQuietSoFar = false;
+        return entries;
     }
 
     @Override
@@ -242,8 +265,7 @@ public final class CallChain implements Writable {
 
     /** A copy of the first so many entries. */
     public CallChain first(int count) {
-        CallChain copy = new CallChain(0);
-        copy.entries = Arrays.copyOf(entries, 2 * count + 4);
+        CallChain copy = new CallChain(Arrays.copyOf(entries, 2 * count + 4));
         copy.size = count;
         copy.areOuterPartsQuiet = areOuterPartsQuiet;
         return copy;

@@ -64,10 +64,15 @@ public record Tail(
 
     /** Innermost first. Neighbours with equal frames mostly get one array. */
     public static List<Tail> readAll(byte[] tails) {
+        return readAll(tails, tails.length);
+    }
+
+    /** The same, of those that take the first so many bytes. */
+    public static List<Tail> readAll(byte[] tails, int length) {
         List<Tail> all = new ArrayList<>(8);
         byte[] frame = Bytes.NONE;
         int lastWhole = 0;
-        for (int end = tails.length; end > 0; ) {
+        for (int end = length; end > 0; ) {
             long lengths = Bytes.i64(tails, end - LENGTHS);
             int whole = Bytes.i32(tails, end - WHOLE);
             boolean hasTimes = (whole & 1) != 0;
@@ -111,13 +116,18 @@ public record Tail(
         return whole;
     }
 
-    /** Those further out, with this one inside them. */
-    public byte[] inside(byte[] outer) {
+    /** The room that {@link #putInside} needs. */
+    public int mostBytes() {
+        return object.bytes().length + frame.length + TIMES_BYTES + FIXED_BYTES;
+    }
+
+    /** Writes it after those further out, which take the first so many bytes. Returns where it ends. */
+    public int putInside(byte[] outer, int length) {
         byte[] name = object.bytes();
         if ((name.length | frame.length) > Lengths.MOST) {
             throw new IllegalArgumentException("a tail of " + object + " has " + frame.length + " bytes");
         }
-        int whole = outer.length == 0 ? 0 : Bytes.i32(outer, outer.length - WHOLE) >>> 1;
+        int whole = length == 0 ? 0 : Bytes.i32(outer, length - WHOLE) >>> 1;
         if (whole != 0) {
             long lengths = Bytes.i64(outer, whole - LENGTHS);
             int frameAt = frameOf(outer, whole, lengths);
@@ -125,24 +135,27 @@ public record Tail(
             if (sharedFrame >= LEAST_SHARED) {
                 int nameBytes = Lengths.ownName(lengths);
                 return append(
-                        outer, whole, Bytes.sharedLength(outer, frameAt - nameBytes, nameBytes, name), sharedFrame);
+                        outer,
+                        length,
+                        whole,
+                        Bytes.sharedLength(outer, frameAt - nameBytes, nameBytes, name),
+                        sharedFrame);
             }
         }
-        return append(outer, 0, 0, 0);
+        return append(outer, length, 0, 0, 0);
     }
 
     /** @param whole where the tail ends that it shares those bytes with, or 0 if it is whole itself */
-    private byte[] append(byte[] outer, int whole, int sharedName, int sharedFrame) {
+    private int append(byte[] all, int length, int whole, int sharedName, int sharedFrame) {
         byte[] name = object.bytes();
         int ownName = name.length - sharedName;
         int ownFrame = frame.length - sharedFrame;
         boolean hasTimes = (onwardNanos | lockNanos | waitNanos) != 0;
-        int times = outer.length + ownName + ownFrame;
+        int times = length + ownName + ownFrame;
         int end = times + (hasTimes ? TIMES_BYTES : 0) + FIXED_BYTES;
-        byte[] all = new byte[end];
-        System.arraycopy(outer, 0, all, 0, outer.length);
-        System.arraycopy(name, sharedName, all, outer.length, ownName);
-        System.arraycopy(frame, sharedFrame, all, outer.length + ownName, ownFrame);
+
+        System.arraycopy(name, sharedName, all, length, ownName);
+        System.arraycopy(frame, sharedFrame, all, length + ownName, ownFrame);
         if (hasTimes) {
             Bytes.setI64(all, times, onwardNanos);
             Bytes.setI64(all, times + Long.BYTES, lockNanos);
@@ -153,6 +166,6 @@ public record Tail(
         Bytes.setI64(all, end - LEFT, leftNanos);
         Bytes.setI64(all, end - NANOS, nanos);
         Bytes.setI32(all, end - WHOLE, (whole == 0 ? end : whole) << 1 | (hasTimes ? 1 : 0));
-        return all;
+        return end;
     }
 }

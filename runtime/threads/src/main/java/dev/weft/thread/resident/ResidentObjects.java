@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -128,7 +129,7 @@ public final class ResidentObjects {
     }
 
     public ResidentObject open(Ref ref, int shard) {
-        return open(ref, shard, stored(ref, shard, Integer.MAX_VALUE));
+        return open(ref, shard, stored(ref, shard, Integer.MAX_VALUE, byte[]::new));
     }
 
     /** The same, for a caller that knows what the key holds. */
@@ -149,9 +150,9 @@ public final class ResidentObjects {
     }
 
     /** A copy of what the object's key holds. Null if that is nothing, or over so many bytes. */
-    public byte @Nullable [] stored(Ref ref, int shard, int mostBytes) {
+    public byte @Nullable [] stored(Ref ref, int shard, int mostBytes, IntFunction<byte[]> arrays) {
         In stored = local.shards().view(shard, ref);
-        return stored == null || stored.remaining() > mostBytes ? null : StoredValue.state(stored);
+        return stored == null || stored.remaining() > mostBytes ? null : StoredValue.state(stored, arrays);
     }
 
     /** The records that the object's state or monitor may reflect, whether or not it is in the heap. */

@@ -48,7 +48,7 @@ final class LoneRelease implements BooleanSupplier {
         byte[] last = resident.state();
         Draft draft = body == null || last == null || !isAlone(holder, resident)
                 ? null
-                : app.encoding().maybeDraft(body, last);
+                : app.encoding().maybeDraft(body, last, null);
         if (last == null || draft == null) {
             return false;
         }

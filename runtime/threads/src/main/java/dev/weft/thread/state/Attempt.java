@@ -68,17 +68,16 @@ public abstract class Attempt {
 
     private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(Attempt[].class);
 
-    public final Ref ref;
-
-    /** The request is empty unless the stretch begins its method. The state has the changes of the thread's own hold. */
-    @SuppressWarnings("MutablePublicArray") // nobody changes either
-    public final byte[] request, state;
+    private static final Ref NOWHERE = Ref.of("", "");
 
     /** It belongs to no runtime, and has the call's marks and path. */
-    public final Frame frame;
+    public final Frame frame = new Frame(NOWHERE);
 
-    /** Whether the body will stay in the heap, and so must be whole. */
-    public final boolean keepsBody;
+    /** See {@link #blankTail}. */
+    private final Frame tails = new Frame(NOWHERE);
+
+    /** See {@link #takeRoom}. */
+    private byte @Nullable [] room;
 
     /** What the application knows of a body that it has loaded only in part. */
     private @Nullable Object partial;
@@ -126,15 +125,74 @@ public abstract class Attempt {
     /** The frame that has left another object, and is being rewound. */
     private @Nullable Frame tail;
 
-    /** @param body one that has that state and that nothing else refers to, or null if it must be loaded */
-    protected Attempt(Ref ref, byte[] request, byte[] state, @Nullable Object body, boolean keepsBody) {
-        this.keepsBody = keepsBody;
-        this.ref = ref;
-        this.request = request;
-        this.state = state;
-        frame = new Frame(ref);
-        frame.body = body;
+    /**
+     * Comes first, for one that is new or {@linkplain #clear cleared}.
+     *
+     * @param body one that has that state and that nothing else refers to, or null if it must be loaded */
+    protected final void open(Ref ref, @Nullable Object body) {
+        frame.reuse(ref);
         frame.isOfAttempt = true;
+        frame.body = body;
+    }
+
+    /** Makes one that has been kept as good as new. Nothing may refer to it any more, or to its frame. */
+    @SuppressWarnings("ReferenceEquality") // that one marks a frame which has not been used
+    protected void clear() {
+        frame.clear();
+        if (tails.ref() != NOWHERE) {
+            var _ = blankTail(NOWHERE);
+        }
+        room = null;
+        partial = null;
+        releasedFields = 0;
+        thread = null;
+        resumed = null;
+        mayLeave = false;
+        mayStay = false;
+        isAside = false;
+        isLost = false;
+        slices = 0;
+        if (isDropped) {
+            isDropped = false;
+        }
+        holds = 0;
+        ownsHold = false;
+        hasHeld = false;
+        hasReleased = false;
+        notifications = 0;
+        draft = null;
+        live = null;
+        ending = Ending.NEEDS_THREAD;
+        outcome = null;
+        target = null;
+        rest = null;
+        isApart = false;
+        waitNanos = 0;
+        tail = null;
+    }
+
+    public final Ref ref() {
+        return frame.ref();
+    }
+
+    /** It is empty unless the stretch begins its method. Nobody changes it. */
+    public abstract byte[] request();
+
+    /** It has the changes of the thread's own hold. Nobody changes it. */
+    public abstract byte[] state();
+
+    /** Whether the body will stay in the heap, and so must be whole. */
+    public abstract boolean keepsBody();
+
+    protected final void offerRoom(byte[] array) {
+        room = array;
+    }
+
+    /** An array of the state's length that nothing else uses, for the next state. There is at most one. */
+    public final byte @Nullable [] takeRoom() {
+        byte[] taken = room;
+        room = null;
+        return taken;
     }
 
     /** The one that the calling thread is making, if any. */
@@ -351,7 +409,7 @@ public abstract class Attempt {
 
     /** The state as of the last release, or else of its beginning. */
     public final byte[] releasedState() {
-        return draft == null ? state : draft.state();
+        return draft == null ? state() : draft.state();
     }
 
     /** For a stretch that is over: the state with the changes of a hold that goes on. Null if only a thread could encode that. */
@@ -430,6 +488,13 @@ public abstract class Attempt {
 
     public final @Nullable Frame tail() {
         return tail;
+    }
+
+    /** A frame for a tail of that object, as good as new. It is the same each time. */
+    public final Frame blankTail(Ref object) {
+        tails.clear();
+        tails.reuse(object);
+        return tails;
     }
 
     public final void setTail(@Nullable Frame rewinding) {

@@ -14,7 +14,7 @@ public final class Frame extends FrameStack {
     /** The thread, while this is its innermost frame on this member; otherwise null. Woven code reads it. */
     public @Nullable Thread running;
 
-    private final Ref ref;
+    private Ref ref;
     public final ThreadSegment segment;
     public final ResidentObject resident;
     public final @Nullable Frame outer;
@@ -81,6 +81,36 @@ public final class Frame extends FrameStack {
         this.resident = resident;
         this.outer = segment.frame;
         this.body = body;
+    }
+
+    /** Makes an {@link Attempt}'s frame, which has been {@linkplain #clear cleared} or is new, that of a call in the object. */
+    void reuse(Ref object) {
+        ref = object;
+    }
+
+    @Override
+    void clear() {
+        super.clear();
+        running = null;
+        previous = null;
+        next = null;
+        body = null;
+        paused = false;
+        exposed = false;
+        exposing = false;
+        isOfAttempt = false;
+        resultRefused = false;
+        mayHaveLostMap = false;
+        savesElsewhere = 0;
+        // A volatile store is dear, and these are hardly ever set.
+        if (mayHaveLostEntry || !isOrdinary()) {
+            mayHaveLostEntry = false;
+            saves = null;
+            updates = null;
+            tasks = null;
+            locks = null;
+            failure = null;
+        }
     }
 
     // The parts, to read. Their static methods change them.

@@ -286,4 +286,28 @@ public abstract sealed class FrameMarks extends FrameTimes permits FramePath {
     public final boolean mayShareObjects() {
         return keepsValue || keepsPart || (reached | aliased) != 0;
     }
+
+    @Override
+    void clear() {
+        super.clear();
+        written = 0;
+        reached = 0;
+        walked = 0;
+        filled = 0;
+        readOnly = 0;
+        read = 0;
+        hasRead = false;
+        hasReadUnmarked = false;
+        keepsPart = false;
+        keepsValue = false;
+        aliased = 0;
+        admitted = 0;
+        exact = false;
+        if (signalled) {
+            signalled = false;
+        }
+        countedSignals = 0;
+        countedRelays = 0;
+        seenSinceSignal = false;
+    }
 }

@@ -46,4 +46,12 @@ public abstract sealed class FrameTimes permits FrameMarks {
     public final long waitNanos() {
         return waitNanos;
     }
+
+    /** Each layer forgets all that it has; see {@link Frame#reuse}. */
+    void clear() {
+        method = null;
+        onwardNanos = 0;
+        waitNanos = 0;
+        lockNanos = 0;
+    }
 }

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +38,12 @@ public final class Lifetime implements Outcome {
         }
     }
 
+    private static final AtomicReferenceFieldUpdater<Lifetime, CountDownLatch> DONE =
+            AtomicReferenceFieldUpdater.newUpdater(Lifetime.class, CountDownLatch.class, "done");
+
     private final ThreadId thread;
-    private final CountDownLatch done = new CountDownLatch(1);
+    /** Null until somebody waits. Most threads are never joined, and each object of a parked one costs every collection. */
+    private volatile @Nullable CountDownLatch done;
 
     /** Whether it is a Java thread of the application's own, which outlives its failure. */
     public final boolean ordinary;
@@ -227,10 +232,14 @@ public final class Lifetime implements Outcome {
 
     /** Comes after {@link #end}, under the lock. The loop's own threads go on in the same batch. */
     public void wakeJoiners(Loop loop) {
+        CountDownLatch latch = done;
+        if (latch == null) {
+            return;
+        }
         if (joinedFromOutside) {
-            loop.wakeOutsiders(done::countDown);
+            loop.wakeOutsiders(latch::countDown);
         } else {
-            done.countDown();
+            latch.countDown();
         }
     }
 
@@ -252,14 +261,21 @@ public final class Lifetime implements Outcome {
         if (VirtualThreads.gateOf(Thread.currentThread()) == null) {
             joinedFromOutside = true;
         }
+        if (done == null) {
+            DONE.compareAndSet(this, null, new CountDownLatch(1));
+        }
+        CountDownLatch latch = Objects.requireNonNull(done);
+        if (isDone()) {
+            return; // its end may have found no latch
+        }
         if (nanos == Long.MAX_VALUE) {
             ThreadSegments.joining(thread);
             try {
-                done.await();
+                latch.await();
             } finally {
                 ThreadSegments.joining(null);
             }
-        } else if (!done.await(nanos, TimeUnit.NANOSECONDS) && !ended) {
+        } else if (!latch.await(nanos, TimeUnit.NANOSECONDS) && !ended) {
             throw new TimeoutException("thread " + thread + " has not ended");
         }
     }

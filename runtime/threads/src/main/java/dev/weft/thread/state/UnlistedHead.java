@@ -7,13 +7,9 @@ import dev.weft.model.ThreadId;
  * its way: whatever asks for its thread's segment has it {@linkplain #list listed} first. Used under the loop lock.
  */
 public abstract class UnlistedHead {
-    public final ThreadId thread;
-    public final long arrivedNanos;
+    public abstract ThreadId thread();
 
-    protected UnlistedHead(ThreadId thread, long arrivedNanos) {
-        this.thread = thread;
-        this.arrivedNanos = arrivedNanos;
-    }
+    public abstract long arrivedNanos();
 
     /** A cluster time; see {@link SegmentVoucher}. */
     public abstract long vouchedUntil();

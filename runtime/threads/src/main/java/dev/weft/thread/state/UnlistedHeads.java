@@ -17,7 +17,7 @@ public final class UnlistedHeads {
 
         @Override
         protected ThreadId keyOf(UnlistedHead head) {
-            return head.thread;
+            return head.thread();
         }
     };
 
@@ -51,8 +51,8 @@ public final class UnlistedHeads {
             return;
         }
         List<UnlistedHead> heads = table.values();
-        long anyNanos = heads.getFirst().arrivedNanos;
-        heads.sort(Comparator.comparingLong(head -> head.arrivedNanos - anyNanos));
+        long anyNanos = heads.getFirst().arrivedNanos();
+        heads.sort(Comparator.comparingLong(head -> head.arrivedNanos() - anyNanos));
         for (UnlistedHead head : heads) {
             if (test.test(head) && table.remove(head)) {
                 head.list();

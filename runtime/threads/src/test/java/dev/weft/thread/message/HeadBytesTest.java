@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.model.Ref;
 import dev.weft.model.ThreadId;
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import java.util.Random;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** A call is read as it was written. */
@@ -15,6 +17,25 @@ class HeadBytesTest {
 
     @Test
     void everyFieldComesBack() {
+        readsBack(in -> Call.read(in, HeadBytesTest::op));
+    }
+
+    @Test
+    void nothingIsLeftOfTheLastCall() {
+        CallChain chain = new CallChain(0);
+        Baggage baggage = new Baggage();
+        readsBack(in -> {
+            chain.keep(1);
+            chain.setQuietSoFar(true);
+            return Call.read(in, HeadBytesTest::op, chain, baggage, Bytes.NONE);
+        });
+    }
+
+    private static Op op(int tag) {
+        return tag == Op.INVOKE.tag() ? Op.INVOKE : Op.WAIT;
+    }
+
+    private void readsBack(Function<In, Call> reader) {
         for (int i = 0; i < 2_000; i++) {
             CallChain chain = new CallChain(0);
             for (int left = random.nextInt(5); left > 0; left--) {
@@ -28,7 +49,7 @@ class HeadBytesTest {
 
             In in = new In(out.toBytes());
             assertThat(in.u8()).isEqualTo(Call.TAG);
-            assertThat(Call.read(in, tag -> tag == Op.INVOKE.tag() ? Op.INVOKE : Op.WAIT))
+            assertThat(reader.apply(in))
                     .usingRecursiveComparison()
                     .ignoringFields("callChain.entries")
                     .isEqualTo(call);
@@ -57,9 +78,10 @@ class HeadBytesTest {
         baggage.setTransaction(bytes());
         byte[] records = bytes();
         baggage.setRecords(records, records.length);
+        byte[] tails = bytes();
         baggage.setTravel(
                 flag() ? Passed.NONE.leaving(count(), count(), count()) : Passed.NONE,
-                flag() ? new Travel(count(), count(), bytes(), count(), random.nextLong()) : null);
+                flag() ? new Travel(count(), count(), tails, tails.length, count(), random.nextLong()) : null);
         return baggage;
     }
 

@@ -43,8 +43,10 @@ public final class PartialState {
     }
 
     /** The body's state now, if those fields have not been used. Null if it is no longer flat. */
-    public @Nullable Draft maybeDraft() {
-        Out out = new Out(state.length).u8(Tag.VERSION).u8(1);
+    public @Nullable Draft maybeDraft(byte @Nullable [] room) {
+        Out out = Out.over(room != null ? room : new byte[state.length])
+                .u8(Tag.VERSION)
+                .u8(1);
         if (flat.write(body, out, direct.maybeCompared(), this) == null) {
             flat.failed();
             return null;

@@ -58,11 +58,11 @@ public final class StateSaver {
     }
 
     /** See {@code Values.maybeDraft}. Most states keep their length, and are then written straight into their own array. */
-    public @Nullable Draft maybeDraft(Object body, byte[] last) {
+    public @Nullable Draft maybeDraft(Object body, byte[] last, byte @Nullable [] room) {
         if (last.length >= LEAST_BYTES) {
             return null;
         }
-        Out out = new Out(last.length);
+        Out out = Out.over(room != null ? room : new byte[last.length]);
         try {
             ObjectTable table = direct.writeState(out, body);
             return table == null ? null : new DirectDraft(tables, body, out.finish(), table);

@@ -272,3 +272,7 @@ The questions, which need machines whose hosts really withhold their cores:
 ## 4,000 stub members on machines of their own
 
 The question, which one machine cannot answer as the stubs fill its cores: are the loops of three controllers with 4 cores each under 50% busy with 4,000 members, and do they recover from the loss of every lease in 60 s?
+
+## 960 nodes with twice the load
+
+The question: do 960 nodes carry two regions at the peak through a fault every 10 s, at a CPU and packets for each plan within 1.25 times those of 400 nodes? Only then may 2,500 run.

@@ -287,6 +287,17 @@ class SimulationTest {
     }
 
     @Test
+    void aHotObjectsCallsWaitAtItsPrimaryOnlyWhileASlowBorrowerIsOverloaded() throws InterruptedException {
+        assertPasses(2, Scenario.CROWD_MEETS_AN_OVERLOADED_BORROWER);
+        assertPasses(4, Scenario.CROWD_MEETS_A_CALM_BORROWER);
+    }
+
+    @Test
+    void aSlowNodeOfALargeClusterFailsNoCallThatItHasYetToRead() throws InterruptedException {
+        assertPasses(2, Scenario.SLOW_NODE_READS_LATE);
+    }
+
+    @Test
     void anExpelledBorrowersThreadsEndThoughItsOfferIsOpen() throws InterruptedException {
         assertPasses(20, Scenario.OFFER_IS_NEVER_ANSWERED);
     }

@@ -159,6 +159,11 @@ public final class Layout implements ShardMap {
     }
 
     @Override
+    public boolean hasLaggingVoter(int shard) {
+        return entries[shard].voters().intStream().anyMatch(id -> nodes[id].speed() != Speed.USUAL && nodes[id].live());
+    }
+
+    @Override
     public int failedDisks() {
         return (int) Arrays.stream(nodes)
                 .filter(node -> node.is(Node.Condition.DISK_FAILED))

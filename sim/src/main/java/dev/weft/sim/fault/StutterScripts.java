@@ -3,13 +3,19 @@ package dev.weft.sim.fault;
 import static dev.weft.sim.world.Timeline.MILLI;
 import static dev.weft.sim.world.Timeline.SECOND;
 
+import dev.weft.model.Ref;
 import dev.weft.placement.Layout;
 import dev.weft.placement.Node;
 import dev.weft.sim.cluster.Cluster;
 import dev.weft.sim.cluster.MemberHost;
+import dev.weft.sim.load.Observer;
+import dev.weft.sim.load.Place;
+import dev.weft.sim.load.Plan;
+import dev.weft.sim.load.Step;
 import dev.weft.sim.load.Workload;
 import dev.weft.sim.world.Timeline;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Nodes stand still again and again, each time too briefly to lose anything, or are slow in other ways. */
@@ -19,6 +25,7 @@ public final class StutterScripts {
     private final Faults faults;
     private final Workload workload;
     private final Scripts scripts;
+    private int callsOnBorrower;
 
     StutterScripts(Cluster cluster, Faults faults, Workload workload, Scripts scripts) {
         this.cluster = cluster;
@@ -43,6 +50,58 @@ public final class StutterScripts {
         faults.after(80 * SECOND, workload::stop);
         List.of(12, 44, 77, 139).forEach(second -> faults.after(second * SECOND, () -> expect(nodes, true, second)));
         List.of(69, 165).forEach(second -> faults.after(second * SECOND, () -> expect(nodes, false, second)));
+    }
+
+    /** A slow node has too much to do, and a sleeper keeps a hot object there. The calls wait at its primary for over 4 s, and none fails. */
+    public void crowdMeetsAnOverloadedBorrower() {
+        MemberHost slow = crowdMeetsABorrower(20 * SECOND, 20 * SECOND);
+        faults.after(12 * SECOND, () -> callsOnBorrower = 0);
+        Objects.requireNonNull(slow.process()).overload();
+        faults.after(20 * SECOND, () -> scripts.expect(callsOnBorrower == 0, "Progress", "the crowd goes to " + slow));
+    }
+
+    /** The node is only slow, and the sleeper stays for long. The calls soon go to it again. */
+    public void crowdMeetsACalmBorrower() {
+        crowdMeetsABorrower(40 * SECOND, 4 * SECOND);
+    }
+
+    /** A slow node reads no call for 7 s, and so names none to its origin. The call must not fail. */
+    public void slowNodeReadsLate() {
+        cluster.members.forEach(scripts::mustStay);
+        Ref kept = scripts.objectsApart(1).getFirst();
+        MemberHost slow = scripts.owner(kept);
+        workload.stop();
+        workload.sleepAtEndOf(List.of(kept), slow, 30 * SECOND);
+        faults.after(5 * SECOND, () -> faults.stutter(slow, 200 * MILLI, 8 * SECOND));
+        faults.after(14 * SECOND, () -> {
+            faults.strike(Fault.BACKLOG, List.of(slow), 7 * SECOND, Objects.requireNonNull(slow.stack()).links::hold);
+            Plan plan = workload.call(kept, true, cluster.clients.getFirst());
+            faults.after(6 * SECOND, () -> scripts.expect(!plan.isDone(), "Progress", plan + " has failed"));
+            faults.after(10 * SECOND, () -> scripts.expect(plan.succeeded, "Progress", plan + " has not succeeded"));
+        });
+    }
+
+    private MemberHost crowdMeetsABorrower(long sleepNanos, long mostForACall) {
+        cluster.members.forEach(scripts::mustStay);
+        Ref hot = scripts.objectsApart(1).getFirst();
+        MemberHost slow = scripts.owner(hot);
+        workload.stop();
+        workload.sleepAtEndOf(List.of(hot), cluster.clients.getFirst(), sleepNanos);
+        workload.observe(new Observer() {
+            @Override
+            public void began(Step step, Place place) {
+                callsOnBorrower += place.host() == slow ? 1 : 0;
+            }
+        });
+        faults.after(5 * SECOND, () -> faults.stutter(slow, 200 * MILLI, 20 * SECOND));
+        for (long at = 6 * SECOND; at < 24 * SECOND; at += 25 * MILLI) {
+            faults.after(at, () -> {
+                Plan plan = workload.call(hot, timeline.chance(0.5), timeline.any(cluster.clients));
+                faults.after(
+                        mostForACall, () -> scripts.expect(plan.succeeded, "Progress", plan + " has not succeeded"));
+            });
+        }
+        return slow;
     }
 
     /** One node's disk is slow for a while, and another's network. No thread may fail. */

@@ -6,6 +6,7 @@ import dev.weft.placement.ShardMap;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.message.CallChain;
+import dev.weft.thread.message.Inbox;
 import dev.weft.thread.resident.Loans;
 import dev.weft.thread.resident.ResidentObjects;
 import dev.weft.thread.state.Frame;
@@ -24,10 +25,14 @@ public final class Owners {
     /** Calls that take less than this all end while the gate is closed. */
     private static final long GATE_TURN_NANOS = 1_000 * Limits.MILLI;
 
+    /** In place of {@link Limits#SEARCH_NANOS}, while a slow node hands the object over. */
+    private static final long SLOW_SEARCH_NANOS = 30_000 * Limits.MILLI;
+
     private final LocalMember local;
     private final ResidentObjects residents;
     private final Loans loans;
     private final Predicate<Ref> isLockedByStuck;
+    private final SlowBorrowers slowBorrowers;
 
     /** @param isLockedByStuck whether a dead thread that has not stopped holds a private lock in the object */
     public Owners(LocalMember local, ResidentObjects residents, Loans loans, Predicate<Ref> isLockedByStuck) {
@@ -35,6 +40,11 @@ public final class Owners {
         this.residents = residents;
         this.loans = loans;
         this.isLockedByStuck = isLockedByStuck;
+        slowBorrowers = new SlowBorrowers(local, loans);
+    }
+
+    public void register(Inbox inbox) {
+        slowBorrowers.register(inbox);
     }
 
     /** A step: done once the route has an owner. Fails the thread if there is none for too long. */
@@ -43,7 +53,11 @@ public final class Owners {
         segment.setAtGate(false);
         route.looks(local.loop.heldNanos());
         route.owner = locate(route);
-        if (route.delayed && !route.isHere() && route.delayNanos() > Limits.SEARCH_NANOS) {
+        if (segment.isHeldBack()) {
+            route.searchAnew();
+            return false;
+        }
+        if (route.delayed && !route.isHere() && route.delayNanos() > Limits.SEARCH_NANOS && !awaitsASlowNode(route)) {
             segment.kill(route.ref + " cannot be served: " + whyUnserved(route));
             segment.checkAlive();
         }
@@ -54,6 +68,20 @@ public final class Owners {
             segment.stall();
         }
         return route.owner != 0;
+    }
+
+    /** Whether no fault keeps the object from its owner, but only a node that is slow to let go of it. The origin still times the call. */
+    private boolean awaitsASlowNode(Route route) {
+        if (route.op.isForMember() || route.delayNanos() > SLOW_SEARCH_NANOS || !local.membership.evictsInTime()) {
+            return false;
+        }
+        ShardMap map = local.view().shards();
+        if (map.count() == 0 || map.isRecovering(route.shard) || awaitsRestore(route)) {
+            return false;
+        }
+        ResidentObject found = route.op.isForShard() ? null : residents.get(route.shard, route.ref);
+        return map.hasLaggingVoter(route.shard)
+                || (found != null && found.loan().isBorrowed() && local.loop.isOverloaded());
     }
 
     /**
@@ -136,6 +164,10 @@ public final class Owners {
     /** @param name that of the object's monitor, or 0 if it has not been worked out */
     private long open(Route route, long name) {
         long borrower = loans.borrower(route.ref);
+        if (borrower != 0 && slowBorrowers.holdsBack(route, borrower)) {
+            route.segment.holdBack();
+            return 0;
+        }
         if (borrower != 0) {
             return unlessUseless(borrower);
         }

@@ -405,7 +405,7 @@ public final class Heartbeats {
         if (thread == null) {
             return segment.awaitedMonitor() != null; // it has unwound in wait, or else has not had its turn
         }
-        if (segment.isAtGate() && !segment.isReported()) {
+        if (segment.isAtGate() && !segment.isHeldBack() && !segment.isReported()) {
             return false;
         }
         boolean lasted = segment.hasLasted(now, pauses.thawedNanos(now));

@@ -1,6 +1,7 @@
 package dev.weft.thread.deadline;
 
 import dev.weft.membership.View;
+import dev.weft.placement.Layout;
 import dev.weft.placement.ShardMap;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
@@ -17,6 +18,9 @@ import java.util.stream.LongStream;
 final class Surroundings {
     /** A busy member says so once a period, and may be late with that. */
     private static final long BUSY_NANOS = 2 * Heartbeats.PERIOD_NANOS;
+
+    /** A large cluster may always have some slow node, so that excuses no call for longer than this. */
+    private static final long LONGEST_UNREAD_NANOS = 30_000 * Limits.MILLI;
 
     private final LocalMember local;
     private final Peers peers;
@@ -42,6 +46,11 @@ final class Surroundings {
     private boolean evictsInTime;
 
     private boolean excusesAll;
+
+    /** Whether that map marks any node, in a cluster so large that one busy member does not excuse all calls. */
+    private boolean hasSlowNodes;
+
+    private ShardMap searched = Layout.EMPTY;
 
     Surroundings(LocalMember local, Peers peers) {
         this.local = local;
@@ -75,7 +84,17 @@ final class Surroundings {
         busyUntil.values().removeIf((long until) -> until - now <= 0);
         excusesAll = evictsInTime && (allHeldUntil - now > 0 || Limits.isWidespread(busyUntil.size(), members));
         noteTrouble(members);
+        noteSlowNodes(members);
         return excusedAll && !excusesAll;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // most ticks meet the same map
+    private void noteSlowNodes(int members) {
+        if (local.view().shards() != searched) {
+            searched = local.view().shards();
+            hasSlowNodes =
+                    !Limits.isWidespread(1, members) && !searched.laggingNodes().isEmpty();
+        }
     }
 
     private void noteTrouble(int members) {
@@ -108,7 +127,16 @@ final class Surroundings {
         return excusesAll
                 || (evictsInTime
                         && !busyUntil.isEmpty()
-                        && (watch.heldUntil - peers.clock() > 0 || anyMember(watch, busyUntil::containsKey)));
+                        && (watch.heldUntil - peers.clock() > 0 || anyMember(watch, busyUntil::containsKey)))
+                || mayAwaitASlowNode(watch);
+    }
+
+    /** A node that is far behind has calls that it has not even read, and so cannot name. While no fault shows, that is the likely cause. */
+    private boolean mayAwaitASlowNode(Watch watch) {
+        long heldUp = peers.clock() - watch.progressAt;
+        return hasSlowNodes
+                && heldUp < LONGEST_UNREAD_NANOS
+                && local.loop.nanoTime() - anyTroubleNanos > heldUp + Limits.FAULT_TIMEOUT_NANOS;
     }
 
     /** Whether no fault may have touched the call, from 4 s before it began. */

@@ -64,6 +64,9 @@ public class Progress {
     /** The head is kept out of an object that a drain is emptying. That is no fault, and no work either. */
     private boolean atGate;
 
+    /** It is at a gate in front of a slow borrower, and so in a queue that moves. */
+    private boolean isHeldBack;
+
     /** It has been in the present stretch. */
     private boolean wasAtGate;
 
@@ -283,6 +286,17 @@ public class Progress {
     public final void setAtGate(boolean keptOut) {
         atGate = keptOut;
         wasAtGate |= keptOut;
+        isHeldBack = false;
+    }
+
+    /** It lasts until the next {@link #setAtGate}. */
+    public final void holdBack() {
+        setAtGate(true);
+        isHeldBack = true;
+    }
+
+    public final boolean isHeldBack() {
+        return isHeldBack;
     }
 
     public final boolean isAtGate() {

@@ -53,6 +53,34 @@ public final class LoanMessages {
         }
     }
 
+    /** From a primary to a slow borrower of its objects: say when you have caught up. */
+    public record AskCalm(int shard, int term) implements Message {
+        public static final int TAG = 19;
+
+        public static AskCalm read(In in) {
+            return new AskCalm(in.count(), in.count());
+        }
+
+        @Override
+        public void write(Out out) {
+            out.u8(TAG).varint(shard).varint(term);
+        }
+    }
+
+    /** The answer. */
+    public record Calm(int shard, int term) implements Message {
+        public static final int TAG = 20;
+
+        public static Calm read(In in) {
+            return new Calm(in.count(), in.count());
+        }
+
+        @Override
+        public void write(Out out) {
+            out.u8(TAG).varint(shard).varint(term);
+        }
+    }
+
     /**
      * From a borrower to the primary of a later generation: the objects that it still has, as in a hand-over's note.
      */

@@ -14,12 +14,14 @@ public class LoanedWrite {
     /** The record that the primary has made of it, with its open ancestors. Null until then. */
     private @Nullable RecordSet records;
 
-    private final long madeNanos;
+    /** When it was made, or when this member was last seen to be too busy to take an answer in time. */
+    private long sinceNanos;
+
     private final Set<ThreadSegment> waiters = new LinkedHashSet<>();
 
     public LoanedWrite(ResidentObject resident, long madeNanos) {
         this.resident = resident;
-        this.madeNanos = madeNanos;
+        sinceNanos = madeNanos;
     }
 
     /** A step: done once the primary has taken the write. Fails the thread if that takes too long. */
@@ -27,7 +29,9 @@ public class LoanedWrite {
         if (records != null) {
             return true;
         }
-        long waited = segment.loop().nanoTime() - madeNanos;
+        long now = segment.loop().nanoTime();
+        sinceNanos = segment.loop().isOverloaded() ? now : sinceNanos; // the origin still times the call
+        long waited = now - sinceNanos;
         segment.waitsFor(resident.shard);
         if (waited > Limits.FAULT_TIMEOUT_NANOS) {
             segment.kill(resident.ref + " cannot be saved: too few of its copies take writes");

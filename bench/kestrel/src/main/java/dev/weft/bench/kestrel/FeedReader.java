@@ -6,28 +6,36 @@ import dev.weft.Retry;
 import dev.weft.Weft;
 import dev.weft.kestrel.Plan;
 import dev.weft.kestrel.Shipment;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Measures a feed of all shipments, on a cluster that {@code weft bench} loads or has loaded. See docs/benchmarking.md.
+ * Measures a feed of all shipments for {@code bin/bench-operations}. It reads orders from standard input, and answers each with a line.
  *
  * <pre>
- * follow SECONDS   prints the lag every 10 s, and at the end compares what it has with a scan
- * catch-up COUNT   makes that many shipments, and times a cursor that is 1,000 changes behind
+ * follow SECONDS      polls, and gives the lag
+ * follow-on SECONDS   the same, counted together with the orders before it
+ * rest SECONDS        does not poll. The probes go on
+ * compare             reads to the end, and compares what it has with a scan
+ * catch-up COUNT      makes that many shipments, and times a cursor that is 1,000 changes behind
  * </pre>
  */
 public final class FeedReader {
     private static final Plan PLAN = new Plan(0, 0, new int[0], false, false, Plan.NO_QUOTE);
-    private static final Duration REPORT_EVERY = Duration.ofSeconds(10);
     private static final Duration PROBE_EVERY = Duration.ofMillis(10);
     private static final Duration QUIET = Duration.ofSeconds(3);
     private static final int BEHIND = 1_000;
@@ -37,38 +45,52 @@ public final class FeedReader {
     /** When each probe's write began. A probe makes a shipment of its own, and its lag includes its save. */
     private final Map<String, Long> probes = new ConcurrentHashMap<>();
 
+    private final Thread prober = Thread.ofPlatform().daemon().unstarted(this::probe);
+    private final List<Long> lags = new ArrayList<>();
+    private long changes;
+    private long seconds;
+
     private FeedReader() {}
 
-    public static void main(String[] args) throws InterruptedException, ExecutionException {
-        switch (args.length == 2 ? args[0] : "") {
-            case "follow" -> new FeedReader().follow(Duration.ofSeconds(Long.parseLong(args[1])));
-            case "catch-up" -> new FeedReader().catchUp(Integer.parseInt(args[1]));
-            default -> throw new IllegalArgumentException("give `follow SECONDS` or `catch-up COUNT`");
-        }
-    }
-
-    private void follow(Duration time) throws InterruptedException {
-        Thread prober = Thread.ofPlatform().daemon().start(this::probe);
+    public static void main(String[] args) throws IOException, InterruptedException, ExecutionException {
+        BufferedReader in = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
+        FeedReader reader = new FeedReader();
         try (Feed<Long> feed = Weft.changes(Shipment.class, Shipment::visits, null)) {
-            for (long left = time.dividedBy(REPORT_EVERY); left > 0; left--) {
-                followAndReport(feed);
+            for (String line = in.readLine(); line != null; line = in.readLine()) {
+                String[] words = line.split(" ", -1);
+                int number = words.length > 1 ? Integer.parseInt(words[1]) : 0;
+                System.out.println(switch (words[0]) {
+                    case "hello" -> "hello";
+                    case "follow" -> reader.follow(feed, number);
+                    case "follow-on" -> reader.followOn(feed, number);
+                    case "rest" -> rest(number);
+                    case "compare" -> reader.compare(feed);
+                    case "catch-up" -> reader.catchUp(feed, number);
+                    default -> throw new IllegalArgumentException("no such order: " + line);
+                });
             }
-            prober.interrupt();
-            readUntilQuiet(feed);
         }
-        Map<String, Long> scanned = Weft.scan(
-                        Shipment.class, _ -> true, one -> Map.entry(Weft.keyOf(one), one.visits()))
-                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
-        System.out.println(
-                scanned.size() + " shipments; the reader " + (scanned.equals(visits) ? "agrees" : "DIFFERS"));
     }
 
-    private void followAndReport(Feed<Long> feed) throws InterruptedException {
-        List<Long> lags = new ArrayList<>();
-        long count = 0;
-        for (long start = System.nanoTime(); System.nanoTime() - start < REPORT_EVERY.toNanos(); ) {
+    private static String rest(int time) throws InterruptedException {
+        Thread.sleep(Duration.ofSeconds(time));
+        return "no polls";
+    }
+
+    private String follow(Feed<Long> feed, int time) throws InterruptedException {
+        if (!prober.isAlive()) {
+            prober.start();
+        }
+        lags.clear();
+        changes = 0;
+        seconds = 0;
+        return followOn(feed, time);
+    }
+
+    private String followOn(Feed<Long> feed, int time) throws InterruptedException {
+        for (long start = System.nanoTime(); System.nanoTime() - start < TimeUnit.SECONDS.toNanos(time); ) {
             for (Change<Long> change : feed.poll(Duration.ofMillis(100))) {
-                count++;
+                changes++;
                 visits.put(change.key(), change.value());
                 Long began = change.value() == 0 ? null : probes.remove(change.key());
                 if (began != null) {
@@ -76,9 +98,23 @@ public final class FeedReader {
                 }
             }
         }
-        System.out.printf(
-                "%d changes/s; lag p50 %.1f ms, p99 %.1f ms%n",
-                count / REPORT_EVERY.toSeconds(), millis(lags, 0.5), millis(lags, 0.99));
+        seconds += time;
+        return String.format(
+                Locale.ROOT,
+                "%d changes/s; lag p50 %.0f ms, p99 %.0f ms",
+                changes / seconds, millis(lags, 0.5), millis(lags, 0.99));
+    }
+
+    private String compare(Feed<Long> feed) throws InterruptedException {
+        prober.interrupt();
+        readUntilQuiet(feed);
+        Map<String, Long> scanned = Weft.scan(
+                        Shipment.class, _ -> true, one -> Map.entry(Weft.keyOf(one), one.visits()))
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+        if (!scanned.equals(visits)) {
+            throw new IllegalStateException("wrong answer: the reader differs from a scan");
+        }
+        return "the reader agrees with a scan of " + scanned.size();
     }
 
     private void probe() {
@@ -100,21 +136,17 @@ public final class FeedReader {
     }
 
     private void readUntilQuiet(Feed<Long> feed) throws InterruptedException {
-        for (List<Change<Long>> changes = feed.poll(QUIET); !changes.isEmpty(); changes = feed.poll(QUIET)) {
-            changes.forEach(change -> visits.put(change.key(), change.value()));
+        for (List<Change<Long>> some = feed.poll(QUIET); !some.isEmpty(); some = feed.poll(QUIET)) {
+            some.forEach(change -> visits.put(change.key(), change.value()));
         }
     }
 
-    private void catchUp(int count) throws InterruptedException, ExecutionException {
+    private String catchUp(Feed<Long> first, int count) throws InterruptedException, ExecutionException {
         visitAll(count, 1, 0);
-        String cursor;
-        try (Feed<Long> feed = Weft.changes(Shipment.class, Shipment::visits, null)) {
-            long start = System.nanoTime();
-            readUntilQuiet(feed);
-            long nanos = System.nanoTime() - start - QUIET.toNanos();
-            System.out.printf("first pass: %d shipments in %.1f s%n", visits.size(), nanos / 1e9);
-            cursor = feed.cursor();
-        }
+        long begun = System.nanoTime();
+        readUntilQuiet(first);
+        long passNanos = System.nanoTime() - begun - QUIET.toNanos();
+        String cursor = first.cursor();
         List<Long> times = new ArrayList<>();
         for (int round = 0; round < 300; round++) {
             visitAll(BEHIND, count / BEHIND, round % (count / BEHIND));
@@ -127,9 +159,10 @@ public final class FeedReader {
                 cursor = feed.cursor();
             }
         }
-        System.out.printf(
-                "catching up: first %.1f ms; of the last 100, median %.1f ms, worst %.1f ms%n",
-                times.getFirst() / 1e6, millis(times.subList(200, 300), 0.5), millis(times.subList(200, 300), 1));
+        return String.format(
+                Locale.ROOT,
+                "first pass %.1f s; catching up: p50 %.1f ms, worst %.1f ms",
+                passNanos / 1e9, millis(times.subList(200, 300), 0.5), millis(times.subList(200, 300), 1));
     }
 
     private static void visitAll(int count, int step, int first) throws InterruptedException, ExecutionException {

@@ -70,6 +70,16 @@ final class Lab {
                 .toList();
     }
 
+    interface Step {
+        void run() throws IOException, InterruptedException;
+    }
+
+    static void time(String name, Step step) throws IOException, InterruptedException {
+        long start = System.nanoTime();
+        step.run();
+        print(name, secondsSince(start));
+    }
+
     static String secondsSince(long startNanos) {
         return String.format(Locale.ROOT, "%.2f s", (System.nanoTime() - startNanos) / 1e9);
     }

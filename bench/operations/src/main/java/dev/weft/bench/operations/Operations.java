@@ -17,7 +17,9 @@ import java.util.stream.Stream;
 
 /** The benchmarks, by name. */
 public final class Operations {
-    private static final String LARGE_RESTART = "restart-20m";
+    /** Each needs about 20 GB of disk. */
+    private static final List<String> LARGE = List.of("cold-states", "restart-20m");
+
     private static final int DIJKSTRA_PLACES = 100_000;
     private static final int DIJKSTRA_ROUNDS = 40;
     private static final int SPINNERS = 200;
@@ -45,7 +47,10 @@ public final class Operations {
         all.put("cores", Operations::cores);
         all.put("crash", () -> Lab.on(Lab.spec(8), Operations::crash));
         all.put("restart", () -> restart(2_000_000));
-        all.put(LARGE_RESTART, () -> restart(20_000_000));
+        all.put("feed", Feeds::besidePeak);
+        all.put("feed-catch-up", Feeds::catchUp);
+        all.put("cold-states", () -> Lab.on(ColdData.spec(), ColdData::run));
+        all.put("restart-20m", () -> restart(20_000_000));
         return all;
     }
 
@@ -54,12 +59,12 @@ public final class Operations {
         List<String> names = List.of(args);
         if (!all.keySet().containsAll(names)) {
             System.out.println("Usage: bench-operations [NAME...]\nNames: " + String.join(" ", all.keySet())
-                    + "\nWith no name, it runs all but " + LARGE_RESTART + ", which needs tens of GB.");
+                    + "\nWith no name, it runs all but " + String.join(" and ", LARGE) + ", which need tens of GB.");
             System.exit(names.contains("--help") ? 0 : 2);
         }
         try {
             for (Map.Entry<String, Benchmark> each : all.entrySet()) {
-                if (names.isEmpty() ? !each.getKey().equals(LARGE_RESTART) : names.contains(each.getKey())) {
+                if (names.isEmpty() ? !LARGE.contains(each.getKey()) : names.contains(each.getKey())) {
                     each.getValue().run();
                 }
             }
@@ -287,6 +292,7 @@ public final class Operations {
             try (Client client = new Client(cluster)) {
                 long reading = System.nanoTime();
                 Lab.print("reading " + client.ask("verify " + objects) + " of them", Lab.secondsSince(reading));
+                Lab.print("keys of 10 other objects", client.ask("keys"));
             }
         });
     }

@@ -34,6 +34,7 @@ final class Solvers {
                 for (Job job : Job.values()) {
                     compare(job.name().toLowerCase(Locale.ROOT).replace('_', ' '), woven, plain, job);
                 }
+                Lab.print("a read of a JGraphT state", woven.ask("network"));
                 woven.ask("watched");
                 compare("jsprit by a watched call", woven, plain, Job.JSPRIT);
                 compare("jgrapht by a watched call", woven, plain, Job.JGRAPHT);

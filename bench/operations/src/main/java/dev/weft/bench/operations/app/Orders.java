@@ -44,6 +44,7 @@ public final class Orders {
                 case "parcels" -> Scans.fill(number);
                 case "late-parcels" -> Scans.late(number);
                 case "beside-scans" -> Scans.beside(number);
+                case "follow-parcels" -> Scans.follow(number);
                 case "grow" -> changes.grow(words[2].equals("map"), number);
                 case "change" -> changes.change();
                 case "swap" -> changes.swap();
@@ -52,6 +53,13 @@ public final class Orders {
                     LargeObjects.run(number, LargeObjects.Shape.valueOf(words[2]), Integer.parseInt(words[3]));
                 case "hot-key" -> HotKey.run(HotKey.Way.valueOf(words[2]), number);
                 case "beside-solvers" -> BesideSolvers.run(BesideSolvers.Loops.valueOf(words[2]), number);
+                case "plans" -> Plans.steadily(200, number);
+                case "busy-plans" -> Callers.flatOut(64, number, Plans::one);
+                case "file" -> Archive.file(number);
+                case "cold-calls" -> Archive.calls(number);
+                case "audit" -> Archive.audit(number);
+                case "keys" -> Archive.keys();
+                case "network" -> Network.reads();
                 case "dijkstra" -> Computing.dijkstra(number);
                 case "library" -> Weft.get(Depot.class, "one").run(Depot.Job.valueOf(words[2]));
                 case "watched" -> Watched.begin();

@@ -1,8 +1,12 @@
 package dev.weft.bench.operations.app;
 
+import dev.weft.Change;
+import dev.weft.Feed;
 import dev.weft.LogicalThread;
 import dev.weft.Weft;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -70,6 +74,20 @@ final class Scans {
         }
         scanner.join();
         return "writes " + writes.withWorst() + "; interrupts " + interrupts.withWorst();
+    }
+
+    /** A feed's first pass. */
+    static int follow(int count) throws InterruptedException {
+        Set<String> seen = new HashSet<>();
+        try (Feed<String> feed = Weft.changes(Parcel.class, Parcel::customer, null)) {
+            while (seen.size() < count) {
+                for (Change<String> change : feed.poll(Duration.ofSeconds(10))) {
+                    Orders.check(("customer " + change.key()).equals(change.value()), "a parcel's customer");
+                    seen.add(change.key());
+                }
+            }
+        }
+        return seen.size();
     }
 
     private static Parcel parcel(int number) {

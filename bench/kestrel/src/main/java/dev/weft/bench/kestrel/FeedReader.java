@@ -59,15 +59,16 @@ public final class FeedReader {
             for (String line = in.readLine(); line != null; line = in.readLine()) {
                 String[] words = line.split(" ", -1);
                 int number = words.length > 1 ? Integer.parseInt(words[1]) : 0;
-                System.out.println(switch (words[0]) {
-                    case "hello" -> "hello";
-                    case "follow" -> reader.follow(feed, number);
-                    case "follow-on" -> reader.followOn(feed, number);
-                    case "rest" -> rest(number);
-                    case "compare" -> reader.compare(feed);
-                    case "catch-up" -> reader.catchUp(feed, number);
-                    default -> throw new IllegalArgumentException("no such order: " + line);
-                });
+                System.out.println(
+                        switch (words[0]) {
+                            case "hello" -> "hello";
+                            case "follow" -> reader.follow(feed, number);
+                            case "follow-on" -> reader.followOn(feed, number);
+                            case "rest" -> rest(number);
+                            case "compare" -> reader.compare(feed);
+                            case "catch-up" -> reader.catchUp(feed, number);
+                            default -> throw new IllegalArgumentException("no such order: " + line);
+                        });
             }
         }
     }
@@ -102,7 +103,9 @@ public final class FeedReader {
         return String.format(
                 Locale.ROOT,
                 "%d changes/s; lag p50 %.0f ms, p99 %.0f ms",
-                changes / seconds, millis(lags, 0.5), millis(lags, 0.99));
+                changes / seconds,
+                millis(lags, 0.5),
+                millis(lags, 0.99));
     }
 
     private String compare(Feed<Long> feed) throws InterruptedException {
@@ -162,7 +165,9 @@ public final class FeedReader {
         return String.format(
                 Locale.ROOT,
                 "first pass %.1f s; catching up: p50 %.1f ms, worst %.1f ms",
-                passNanos / 1e9, millis(times.subList(200, 300), 0.5), millis(times.subList(200, 300), 1));
+                passNanos / 1e9,
+                millis(times.subList(200, 300), 0.5),
+                millis(times.subList(200, 300), 1));
     }
 
     private static void visitAll(int count, int step, int first) throws InterruptedException, ExecutionException {

@@ -16,7 +16,7 @@ import java.util.List;
 /** Three nodes that each keep ten times as much as their memory holds, beside a few live objects. */
 final class ColdData {
     private static final int HEAP_MEGABYTES = 192;
-    private static final int SHIPMENTS = (int) (10 * (2L * HEAP_MEGABYTES << 20) / Archive.BYTES);
+    private static final int SHIPMENTS = (int) (10 * ((2L * HEAP_MEGABYTES) << 20) / Archive.BYTES);
     private static final Duration READY_LIMIT = Duration.ofMinutes(10);
 
     private ColdData() {}

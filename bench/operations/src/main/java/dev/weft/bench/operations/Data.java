@@ -58,12 +58,16 @@ final class Data {
     }
 
     private static void follow(Address console, String token) throws IOException, InterruptedException {
-        try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+        try (HttpClient http =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
             String cursor = "";
             for (long seen = 0; seen < PARCELS; ) {
                 URI uri = URI.create("http://" + console + "/v1/changes/app.Parcel?wait=10&cursor=" + cursor);
-                HttpRequest request = HttpRequest.newBuilder(uri).header("Authorization", "Bearer " + token).build();
-                String body = http.send(request, HttpResponse.BodyHandlers.ofString()).body();
+                HttpRequest request = HttpRequest.newBuilder(uri)
+                        .header("Authorization", "Bearer " + token)
+                        .build();
+                String body =
+                        http.send(request, HttpResponse.BodyHandlers.ofString()).body();
                 int end = body.lastIndexOf(CURSOR);
                 if (end < 0) {
                     throw new UserError("wrong answer from /v1/changes: " + body);

@@ -47,13 +47,9 @@ final class Feeds {
                     window(reader, "rest");
                     window(reader, "follow");
                 }
+                roll(cluster, reader);
                 cluster.kill("node-1");
                 Lab.print("after a kill", reader.ask("follow " + WINDOW_SECONDS));
-                cluster.start("node-1");
-                while (!cluster.ready()) {
-                    reader.ask("follow 1");
-                }
-                roll(cluster, reader);
                 if (!load.isAlive()) {
                     throw new UserError("the load has ended too soon");
                 }
@@ -101,10 +97,10 @@ final class Feeds {
     private static void roll(LocalCluster cluster, Client reader) throws IOException, InterruptedException {
         long start = System.nanoTime();
         reader.ask("follow 1");
-        Process roll = Lifetime.OWNED.start(cluster.tool(
-                        "cluster", "roll", "--app=" + app().getFirst(), "--app=" + app().getLast())
-                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                .redirectError(ProcessBuilder.Redirect.INHERIT));
+        Process roll = Lifetime.OWNED.start(
+                cluster.tool("cluster", "roll", "--app=" + app().getFirst(), "--app=" + app().getLast())
+                        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                        .redirectError(ProcessBuilder.Redirect.INHERIT));
         String figures;
         do {
             figures = reader.ask("follow-on 1");

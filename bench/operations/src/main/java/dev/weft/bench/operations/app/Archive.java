@@ -83,8 +83,8 @@ public final class Archive {
         }
         List<String> times = new ArrayList<>();
         for (int round = 0; round < 5; round++) {
-            times.add(Times.format(
-                    (double) Times.once(() -> Orders.check(Weft.keys(Region.class).size() == REGIONS, "the keys"))));
+            times.add(Times.format((double) Times.once(
+                    () -> Orders.check(Weft.keys(Region.class).size() == REGIONS, "the keys"))));
         }
         return String.join(", ", times);
     }

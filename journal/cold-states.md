@@ -90,7 +90,19 @@ The machine's noise is larger than any difference. `bench peak` itself was not c
 | A write that lengthens no value needs no room | It takes a cold value's place, as do a second read, an edit and a mended value. On a full disk each brought 4 MB into a budget of 1 MB | Reads warm nothing from 85% on, and edits and mended values go from file to file. Whole writes are refused from 93% on, and only while the files are full |
 | A damaged value can be fetched at its present version | A copy that is ahead by one edit has a version that no other has. After a power cut it had to send that value before the others could catch up, so one bad byte closed the shard for good. A busy key never mended either | Each change that is put off keeps its version, so any version since the file's will do |
 | Values of an earlier release can be mended between intact copies | After a power cut only the primary is intact, with the same result | A newer version in the table also shows that its mark is from after the upgrade |
-| A backup's old values are few | They are bounded only by the disk | It fails at a quarter of the heap. Keeping their files would be better |
+| A backup's old values are few | They are bounded only by the disk | They wait in a file; see below |
+
+## A backup's old states
+
+A backup failed once the states that had been replaced since its cut took a quarter of a node's heap, and failed again at each retry while the load lasted. `ColdReadersTest` shows it with 54 MB beside a heap of 128.
+
+A backup's file has no order within a shard, and a replaced entry's version keeps it from being listed. So an old state needs no index: it is appended to a page, and full pages go to one file, unsynced.
+That also spares 128 bytes of heap for each. A page that the disk refuses stays in the heap, so a node with a full disk can do what it could before.
+
+| not chosen | why |
+| --- | --- |
+| Keeping the cold files that have the old values | A warm value has none, and the cleaner would have to know of cuts |
+| Having the reader fetch replaced states first, from every node | One reader is slower than many writers, so either they wait or it fails. At 4,000 nodes it would also poll them all |
 
 ## At 4,000 nodes
 

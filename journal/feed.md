@@ -54,7 +54,7 @@ A cell says why the rule holds, and names its test. A dash means that the event 
 | a large state, saved by patches | A patch gives a version, and the table has the whole: `FeedTest`, `TableTest` | the same | Also under an intent: `FeedTest` | A page ends after it: `FeedTest`, with large results | – |
 | a deletion, and a key that comes back | `FeedTest`, `DeletionLogTest`, `check` | `FeedTest` | A missing key also waits for its save | Notes expire, and the cursor is refused: `DeletionLogTest`, `InProcessFeedTest` | – |
 | an edit of the class, `@RenamedFrom` | The view sees the new class: `FeedToolsTest` | – | – | It names the stored name: `FeedToolsTest` | What a load throws is thrown, or is an `"error"` |
-| a state on disk | Its key and version stay in memory, and a page fetches it: `ColdStatesTest` | – | – | – | A page ends where the disk is slow or damaged. That has no test |
+| a state on disk | Its key and version stay in memory, and a page fetches it: `ColdStatesTest` | – | – | – | A page ends where the disk is slow or damaged. A state that no copy can read does fail it: `ColdReadersTest` |
 | a restart | `FeedToolsTest` | – | – | `FeedToolsTest` | – |
 | a restore | A backup has no notes, and notes do not make a cluster count as used: `FeedToolsTest` | – | Nothing is read while it is under way | Refused: `FeedToolsTest` | – |
 | a loss of data | – | – | – | Refused: `FeedToolsTest` | – |
@@ -71,4 +71,4 @@ Rule 8, the two tools, is in `FeedToolsTest`.
 | A reader never got past a shard whose search found nothing within a page's 100 ms | Such a page gave back the position that it was asked with | It keeps its place, and waits for the save as any pass does | `ShardReaderTest` |
 | The example's second reader began from the cursor of before its wait for the lock. If that was null, it missed deletions | PostgreSQL takes the snapshot before the lock | `FOR UPDATE` | `ShipmentsTableTest` |
 
-Two more [silent stalls](bugs/feed-stalls-silently.md) were seen by reading only.
+Two more [silent stalls](bugs/feed-stalls-silently.md) were first seen by reading, and then shown and fixed.

@@ -1,6 +1,10 @@
-# A feed may stall with no error
+# A feed could stall with no error (fixed)
 
-Both were seen by reading. Neither has been reproduced or fixed, and neither moves a cursor past a change.
+Neither case moved a cursor past a change.
 
-- **A state on disk that no copy can read.** `ShardReader` fetches it again until each page's time is up. So that shard's later changes never come, and the reader gets neither an exception nor an `"error"`. The node logs the damage.
-- **A reader whose process the cluster refuses for good,** as when it must rejoin after the level was raised past its own. Each page fails as by a fault, and is asked for again. So `weft export --follow` would print nothing more, and not end.
+- **A state on disk that no copy could read.** `ShardReader` fetched it again until each page's time was up, so that shard's later changes never came. `weft export --follow` still ran after four minutes, with no word.
+  A page waits half a second, and a reader over HTTP remembers nothing, so the node now counts the failed reads at each place (`FailedReads`). After 10 s and 100 of them the poll throws.
+  A read that is only slow does not count. To print an `"error"` and go on would lose the state if a copy came back. Test: `ColdReadersTest`.
+- **A reader whose process the cluster refused for good.** Each page failed as by a fault, and was asked for again. The poll now throws, with the cluster's reason. Test: `WholeShardTest`, with a pretended refusal.
+
+Both throw `IllegalStateException`, since a `RefusedError` tells a reader to discard all that it has.

@@ -46,6 +46,8 @@ final class ChangePages {
                     200, "application/json", "{\"changes\":[" + lines + "],\"cursor\":\"" + feed.cursor() + "\"}\n");
         } catch (RefusedCursorException e) {
             return Response.error(410, e.getMessage());
+        } catch (IllegalStateException e) {
+            return Response.error(503, e.getMessage());
         }
     }
 

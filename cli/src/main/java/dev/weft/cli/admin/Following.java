@@ -75,7 +75,7 @@ final class Following {
             }
         } catch (RefusedCursorException e) {
             throw new UserError(e.getMessage() + (file == null ? "" : " To do so, delete " + file + "."), e);
-        } catch (RefusedError e) {
+        } catch (RefusedError | IllegalStateException e) {
             throw new UserError(Console.plain(String.valueOf(e.getMessage())), e);
         } catch (ThreadFailedError _) {
             // A poll fails only once this process has left the cluster, as on Ctrl-C.

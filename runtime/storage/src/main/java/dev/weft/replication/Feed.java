@@ -95,6 +95,11 @@ final class Feed extends Quorum.Disk {
         return state == State.PROBED;
     }
 
+    /** Whether its full copy waits for cold values. */
+    boolean awaitsValues() {
+        return state == State.COPYING && isReading;
+    }
+
     long position() {
         return position;
     }

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A copy's end of one session: it applies what the leader sends, and says how much is on disk. */
 final class Follower {
+    /** No history has this last write, so a copy that claims it is sent a full one. */
+    private static final long NO_HISTORY = -1;
+
     private final Site site;
     private final Replica replica;
     private final ItemBatcher.Peer leader;
@@ -24,13 +27,17 @@ final class Follower {
         this.leader = site.outbox.peer(leader);
         this.session = session;
         this.term = term;
-        offerMissed(probe.i64(), probe.i64());
+        boolean isWithheld = replica.withheldInTerm == term;
+        if (!isWithheld) {
+            offerMissed(probe.i64(), probe.i64());
+        }
         Out body = new Out()
-                .bool(replica.intact)
+                .bool(replica.intact && !isWithheld)
                 .bool(!site.store.full())
-                .i64(replica.cuts().lastWrite(replica.stamp()))
+                .i64(isWithheld ? NO_HISTORY : replica.cuts().lastWrite(replica.stamp()))
                 .bool(replica.needsEveryValue);
-        this.leader.live().add(Item.POSITION, replica.shard, session, replica.stamp(), body.array(), 0, body.size());
+        long position = isWithheld ? 0 : replica.stamp();
+        this.leader.live().add(Item.POSITION, replica.shard, session, position, body.array(), 0, body.size());
     }
 
     /** A third copy usually lags, so a new primary is sent what it lacks, which spares the controllers naming another. */

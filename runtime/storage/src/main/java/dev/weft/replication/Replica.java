@@ -26,6 +26,9 @@ final class Replica extends Quorum.Disk implements Store.Sender {
     /** A full copy has left out a value that this one lacks, so the next must leave out none. */
     boolean needsEveryValue;
 
+    /** The leader of this term is told that the copy is empty, and so replaces it. See {@link Leader#lacksAValue}. */
+    int withheldInTerm;
+
     private final Site site;
     private Store.Copy copy;
     private Cuts cuts;
@@ -83,12 +86,16 @@ final class Replica extends Quorum.Disk implements Store.Sender {
     @Override
     public void lacks(Ref ref) {
         site.mending.ask(shard, ref);
+        if (leader != null) {
+            leader.lacksAValue();
+        }
     }
 
     /** Puts a full copy in this one's place. */
     void replace(Store.Staged staged, byte[] itsCuts) {
         copy = staged.commit(itsCuts);
         needsEveryValue = false;
+        withheldInTerm = 0;
         copy.sendTo(this);
         cuts = new Cuts(itsCuts, copy.stamp());
         site.diskQueue.add(site.store.appended(), this, copy.stamp());

@@ -12,6 +12,7 @@ import dev.weft.placement.Node;
 import dev.weft.placement.Report;
 import dev.weft.store.Store;
 import dev.weft.store.delta.Edits;
+import dev.weft.store.disk.Spool;
 import dev.weft.wire.In;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -270,6 +271,11 @@ public final class Replicator implements Shards {
     @Override
     public long offHeapBytes() {
         return site.store.offHeapBytes();
+    }
+
+    @Override
+    public Spool spool() {
+        return site.store.spool();
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.weft.model.Ref;
 import dev.weft.store.Store;
 import dev.weft.store.delta.Edits;
 import dev.weft.store.delta.Patch;
+import dev.weft.store.disk.Spool;
 import dev.weft.store.table.Table;
 import dev.weft.wire.In;
 import java.util.List;
@@ -64,6 +65,11 @@ public interface Shards {
     /** Of all the copies here, served or not. */
     default Store.ColdUse coldUse() {
         return Store.ColdUse.NONE;
+    }
+
+    /** See {@link Store#spool}. */
+    default Spool spool() {
+        throw new UnsupportedOperationException("these shards have no disk");
     }
 
     /** A copy of the newest value written, saved or not. */

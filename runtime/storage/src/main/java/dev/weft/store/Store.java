@@ -3,6 +3,7 @@ package dev.weft.store;
 import dev.weft.model.Ref;
 import dev.weft.placement.Trips;
 import dev.weft.store.delta.Edits;
+import dev.weft.store.disk.Spool;
 import dev.weft.store.memory.MemoryBudget;
 import dev.weft.store.table.Change;
 import dev.weft.store.table.GuestBlocks;
@@ -103,6 +104,9 @@ public interface Store {
     void onRoom(Runnable action);
 
     ColdUse coldUse();
+
+    /** For what is too much for the heap, and need not outlast the process. */
+    Spool spool();
 
     /**
      * The cold values of all copies.

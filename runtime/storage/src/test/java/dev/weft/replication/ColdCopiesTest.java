@@ -210,6 +210,42 @@ class ColdCopiesTest {
     }
 
     @Test
+    void anUnsavedValueThatIsDamagedLeavesItsShardToTheOtherCopies() throws IOException {
+        FakeNode primary = cluster.primary(0);
+        byte[] saved = primary.shards.read(0, ref(5));
+        byte[] unsaved = new byte[VALUE_BYTES];
+        cluster.nodes.forEach(node -> primary.stallLinks(node.self(), 60_000 * MILLI));
+        primary.run(() -> primary.shards.put(0, ref(5), unsaved, 0, 0));
+        awaitCold();
+        damage(primary.disk, ref(5));
+        cutPower();
+        assertThat(cluster.primary(0).shards.read(0, ref(5))).isEqualTo(saved);
+        checkEachCopy();
+    }
+
+    @Test
+    void aSavedValueThatIsDamagedIsNotGivenUpWhileItsOtherCopyIsAway() throws IOException {
+        FakeNode primary = cluster.primary(0);
+        int index = cluster.nodes.indexOf(primary);
+        primary.stallLinks(cluster.nodes.get((index + 1) % 3).self(), 60_000 * MILLI);
+        byte[] saved = new byte[VALUE_BYTES];
+        primary.run(() -> primary.shards.put(0, ref(5), saved, 0, 0));
+        cluster.await("the save", () -> primary.shards.saved(0) >= primary.shards.version(0, ref(5)));
+        cluster.await("a cold value", () -> !primary.shards.isAtHand(0, ref(5)));
+        cluster.time.run(2_000 * MILLI);
+        damage(primary.disk, ref(5));
+        cluster.ledgers.getFirst().waived = true; // it would read each value as the shard opens
+        cluster.nodes.forEach(FakeNode::crash);
+        cluster.controllers.restart(cluster.controllers.backUp());
+        cluster.restart(index, primary.disk);
+        cluster.restart((index + 1) % 3, cluster.nodes.get((index + 1) % 3).disk);
+        cluster.time.run(30_000 * MILLI);
+        cluster.restartTheDead();
+        cluster.await("service", () -> cluster.whole() && cluster.served(0));
+        assertThat(cluster.primary(0).shards.read(0, ref(5))).isEqualTo(saved);
+    }
+
+    @Test
     void aDamagedValueIsMendedWhileItsBackupsNeverCatchUp() throws IOException {
         FakeNode primary = cluster.primary(0);
         byte[] expected = primary.shards.read(0, ref(5));

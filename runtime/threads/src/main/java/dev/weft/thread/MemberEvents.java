@@ -69,6 +69,7 @@ record MemberEvents(
         interrupts.expelled(reason);
         joins.expelled(reason);
         submissions.expelled(reason);
+        exports.expelled();
         local.wakeStalled();
     }
 }

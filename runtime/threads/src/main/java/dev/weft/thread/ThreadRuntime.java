@@ -45,6 +45,7 @@ public final class ThreadRuntime
     private final OtherThreads others;
     private final TimerClock timerClock = new TimerClock();
     private volatile long clusterId;
+    private volatile @Nullable String refusal;
     private StateUpgrader upgrader = StateUpgrader.NONE;
     private LongSupplier transactionClock = timerClock::nowMillis;
 
@@ -108,6 +109,11 @@ public final class ThreadRuntime
             public void expelled(String reason) {
                 current.end(reason);
             }
+
+            @Override
+            public void refused(String reason) {
+                refusal = reason;
+            }
         });
         if (shards != null) {
             shards.listen(new ShardListener());
@@ -121,7 +127,7 @@ public final class ThreadRuntime
 
     @Override
     public ChangeStream changes(String type, byte[] request, @Nullable String cursor) {
-        return new ChangeFeed(new FeedCalls(process, clusterId), type, request, cursor);
+        return new ChangeFeed(new FeedCalls(process, clusterId, () -> refusal), type, request, cursor);
     }
 
     /** Tells this cluster's cursors from those of others. Call it before any thread starts. */

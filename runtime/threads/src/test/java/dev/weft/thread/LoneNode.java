@@ -24,6 +24,9 @@ import dev.weft.replication.Room;
 import dev.weft.replication.Shards;
 import dev.weft.store.Store;
 import dev.weft.store.delta.Edits;
+import dev.weft.store.disk.Background;
+import dev.weft.store.disk.MemoryDisk;
+import dev.weft.store.disk.Spool;
 import dev.weft.store.memory.MemoryBudget;
 import dev.weft.thread.api.Application;
 import dev.weft.thread.api.BriefCall;
@@ -51,6 +54,8 @@ import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -123,6 +128,7 @@ final class LoneNode implements AutoCloseable {
     final AtomicInteger saves = new AtomicInteger();
     volatile boolean isPlain;
     volatile boolean restoreFails;
+    volatile boolean isFirstByteUnreadable;
     volatile boolean isSynchronized;
     volatile boolean leased = true;
     volatile long leaseLeftNanos = Long.MAX_VALUE;
@@ -308,13 +314,19 @@ final class LoneNode implements AutoCloseable {
         return fake(Shards.class, (name, arguments) -> switch (name) {
             case "room" -> room;
             case "guestBytes" -> 0L;
+            case "spool" -> new Spool(new MemoryDisk(), new Background(loop, _ -> {}), () -> 0); // it is stalled
             case "serves", "isRead" -> primary == SELF;
             case "term" -> 1;
             case "read" -> stored;
             case "refs" -> listed;
             case "size", "count" -> 1L;
             case "isAtHand", "fetch" -> true;
-            case "firstByte" -> stored == null ? -1 : stored[0] & 0xFF;
+            case "firstByte" -> {
+                if (isFirstByteUnreadable) {
+                    throw new UncheckedIOException(new IOException("a bad sector"));
+                }
+                yield stored == null ? -1 : stored[0] & 0xFF;
+            }
             case "version" -> stored == null ? 0L : 1L;
             case "length" -> stored == null ? 0 : stored.length;
             case "coldUse" -> Store.ColdUse.NONE;

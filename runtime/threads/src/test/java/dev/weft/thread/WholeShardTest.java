@@ -3,8 +3,10 @@ package dev.weft.thread;
 import static dev.weft.thread.LoneNode.PEER;
 import static dev.weft.thread.LoneNode.ended;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weft.model.Round;
+import dev.weft.thread.api.ChangeStream;
 import dev.weft.thread.change.StoredValue;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.records.MemberRecords;
@@ -12,6 +14,7 @@ import dev.weft.thread.resident.BackupExports;
 import dev.weft.thread.resident.ShardWriter;
 import dev.weft.thread.state.Outcome;
 import dev.weft.thread.state.ThreadSegment;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -37,7 +40,26 @@ class WholeShardTest {
     }
 
     @Test
-    void aBackupFailsBeforeItsOldValuesFillTheHeap() throws Exception {
+    void aListOfKeysAsksAboutAStateThatIsBeingMended() throws Exception {
+        try (LoneNode node = new LoneNode()) {
+            ended(node.call());
+            node.isFirstByteUnreadable = true;
+            Outcome listing = node.threads.start(null, () -> node.threads.refs("Counter"), _ -> Reply.EMPTY);
+            assertThat(ended(listing).value()).isEqualTo(List.of(LoneNode.COUNTER));
+        }
+    }
+
+    @Test
+    void aFeedEndsOnceTheClusterRefusesItsProcess() {
+        try (LoneNode node = LoneNode.client();
+                ChangeStream feed = node.threads.changes("Counter", Reply.EMPTY, null)) {
+            node.underLock(_ -> node.listeners.forEach(listener -> listener.refused("it is too old")));
+            assertThatThrownBy(() -> feed.poll(0, change -> change)).hasMessageContaining("it is too old");
+        }
+    }
+
+    @Test
+    void aBackupFailsBeforeOldValuesFillTheHeapBesideAStalledDisk() throws Exception {
         try (LoneNode node = new LoneNode()) {
             node.fillMemory();
             Outcome backup = node.threads.start(null, () -> pageAfterAWrite(node), _ -> Reply.EMPTY);
@@ -51,7 +73,7 @@ class WholeShardTest {
         node.underLock(wiring -> {
             BackupExports exports = new BackupExports(wiring.local);
             ShardWriter writer = new ShardWriter(wiring.local, exports, new MemberRecords(wiring.local), _ -> {});
-            writer.writePrivately(0, LoneNode.COUNTER, StoredValue.of(new byte[1]));
+            writer.writePrivately(0, LoneNode.COUNTER, StoredValue.of(new byte[100_000]));
             var _ = exports.cut(segment.id.origin());
             var _ = exports.resume(segment.id.origin());
             writer.writePrivately(0, LoneNode.COUNTER, StoredValue.of(new byte[2]));

@@ -5,6 +5,7 @@ import dev.weft.model.Ref;
 import dev.weft.replication.Shards;
 import dev.weft.store.Store;
 import dev.weft.store.delta.Edits;
+import dev.weft.store.disk.Spool;
 import dev.weft.wire.In;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -124,6 +125,11 @@ public final class WatchedShards implements Shards {
     @Override
     public long count(int shard, byte[] prefix) {
         return shards.count(shard, prefix);
+    }
+
+    @Override
+    public Spool spool() {
+        return shards.spool();
     }
 
     @Override

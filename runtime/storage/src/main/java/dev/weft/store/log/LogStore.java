@@ -12,6 +12,7 @@ import dev.weft.store.delta.Slice;
 import dev.weft.store.disk.Background;
 import dev.weft.store.disk.Disk;
 import dev.weft.store.disk.FolderDisk;
+import dev.weft.store.disk.Spool;
 import dev.weft.store.memory.MemoryBudget;
 import dev.weft.store.memory.MemoryBudget.Amount;
 import dev.weft.store.table.KnownEntries;
@@ -63,6 +64,8 @@ public final class LogStore implements Store, Closeable {
     private final Copies copies;
     private final StoreShelves shelves;
     private final ColdValues cold;
+    private final Background spooler;
+    private final Spool spool;
     private final List<Listener> listeners = new ArrayList<>();
 
     private Closeable resources = () -> {};
@@ -81,6 +84,8 @@ public final class LogStore implements Store, Closeable {
         this.shelves = new StoreShelves(loop, copies, contents, sizes);
         this.cold = new ColdValues(
                 loop, disk, workers.cold, shelves, budget, sizes.cold(), recovered.coldFiles, contents.coldFiles());
+        this.spooler = new Background(loop, workers.cold);
+        this.spool = new Spool(disk, spooler, shelves::logReserve);
         contents.copies().forEach((shard, state) -> copies.add(shard, state, cold));
     }
 
@@ -96,6 +101,7 @@ public final class LogStore implements Store, Closeable {
         try {
             long offHeapBytes = offHeapLimit() - OFF_HEAP_RESERVE;
             Recovery recovered = Recovery.run(disk, new FolderOwner(cluster, node), Sizes.DEFAULT, offHeapBytes);
+            disk.delete(Spool.FILE);
             LogStore store = start(loop, disk, recovered, new Workers(writer, janitor, cold), Sizes.DEFAULT);
             // The collector needs a quarter of the heap to work in.
             store.limitMemory(offHeapBytes, Runtime.getRuntime().maxMemory() / 4 * 3);
@@ -145,6 +151,7 @@ public final class LogStore implements Store, Closeable {
             writer.stop();
             janitor.stop();
             cold.stop();
+            spooler.stop();
         }
         resources.close();
     }
@@ -292,6 +299,11 @@ public final class LogStore implements Store, Closeable {
     @Override
     public void onRoom(Runnable action) {
         cold.onRoom(action);
+    }
+
+    @Override
+    public Spool spool() {
+        return spool;
     }
 
     @Override

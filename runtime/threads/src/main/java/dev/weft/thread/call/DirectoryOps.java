@@ -16,6 +16,7 @@ import dev.weft.wire.Out;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -148,8 +149,17 @@ public final class DirectoryOps {
             ResidentObject resident = residents.get(shard, ref);
             if (resident == null || resident.holder() != segment || resident.exists()) {
                 ref.write(out);
-                out.bool(Intent.beginsWith(local.shards().firstByte(shard, ref)));
+                out.bool(mayHoldIntent(shard, ref));
             }
+        }
+    }
+
+    /** A state that cannot be read is being fetched from another copy. Whoever asks about its key waits for that. */
+    private boolean mayHoldIntent(int shard, Ref ref) {
+        try {
+            return Intent.beginsWith(local.shards().firstByte(shard, ref));
+        } catch (UncheckedIOException _) {
+            return true;
         }
     }
 }

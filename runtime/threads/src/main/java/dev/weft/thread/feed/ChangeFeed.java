@@ -35,7 +35,7 @@ public final class ChangeFeed implements ChangeStream {
     public interface Cluster {
         long id();
 
-        /** Throws {@link ThreadFailedError} once the process has left the cluster for good. */
+        /** Throws {@link ThreadFailedError} once the process has left the cluster for good, and IllegalStateException once that refuses it. */
         View view();
 
         /** Performs {@link FeedOps#PAGE} on a thread of its own. A fault fails it with {@link ThreadFailedError}. */
@@ -287,6 +287,12 @@ public final class ChangeFeed implements ChangeStream {
             FeedPage page = FeedPage.read(new In(reply));
             if (page.refusal() != null) {
                 throw new RefusedCursorException(page.refusal());
+            }
+            for (Part part : page.parts()) {
+                if (part.outcome() == Outcome.UNREADABLE) {
+                    throw new IllegalStateException("The feed cannot go on: a state of " + type + " in shard "
+                            + part.shard() + " is on disk, and no copy of that can be read. See the nodes' logs.");
+                }
             }
             bytes += page.changes().isEmpty() ? 0 : reply.length;
             return answer.restoreStep == restoreStep && shards > 0 ? page : null;

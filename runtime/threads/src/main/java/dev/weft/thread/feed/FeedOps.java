@@ -52,6 +52,7 @@ public final class FeedOps {
     private final RecordSets sets;
     private final Migration migration;
     private final LongSupplier nowMillis;
+    private final FailedReads failedReads = new FailedReads();
 
     public FeedOps(LocalMember local, Application app, RecordSets sets, Migration migration, LongSupplier nowMillis) {
         this.local = local;
@@ -149,16 +150,25 @@ public final class FeedOps {
                 refusal = reader.begin(DeletedKeys.hour(nowMillis.getAsLong()));
             }
             if (refusal == null && !reader.isAtEnd()) {
+                if (reader.hasFetchFailed() && failsForGood(reader)) {
+                    leftOut.put(reader, Outcome.UNREADABLE);
+                    return true;
+                }
                 try {
                     room -= reader.readSome(room, segment::wake);
                 } catch (UncheckedIOException _) {
-                    leftOut.put(reader, Outcome.ELSEWHERE); // the store fetches that value from another copy
+                    // The store fetches that value from another copy.
+                    leftOut.put(reader, failsForGood(reader) ? Outcome.UNREADABLE : Outcome.ELSEWHERE);
                     return true;
                 }
             }
             return !reader.awaitsDisk()
                     || room <= 0
                     || segment.wakeAt(untilNanos + (room < PAGE_BYTES ? 0 : DISK_NANOS));
+        }
+
+        private boolean failsForGood(ShardReader reader) {
+            return failedReads.note(reader.shard, reader.type, reader.place(), local.loop.nanoTime());
         }
 
         // Waiting

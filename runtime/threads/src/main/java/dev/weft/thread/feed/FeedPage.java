@@ -26,7 +26,9 @@ record FeedPage(
         /** This node does not serve it now. */
         ELSEWHERE,
         /** What was read was not saved in time, and so is left out. */
-        UNSAVED
+        UNSAVED,
+        /** It has a state that no copy can read. */
+        UNREADABLE
     }
 
     /** A shard, and the reader's position in it after the page. */

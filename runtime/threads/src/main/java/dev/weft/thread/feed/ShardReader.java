@@ -38,11 +38,11 @@ final class ShardReader {
     record Found(Ref ref, long version, byte @Nullable [] state, long place) {}
 
     final int shard;
+    final String type;
     final Position from;
     final List<Found> found = new ArrayList<>();
 
     private final LocalMember local;
-    private final String type;
     private final byte[] prefix;
     private final long since;
     private final Set<Ref> deleted = new HashSet<>();
@@ -55,7 +55,11 @@ final class ShardReader {
     private long origin;
     private long savedAtFirst;
     private long mustBeSaved;
-    private boolean awaitsDisk;
+
+    /** The key whose value is on disk, if the last {@link #readSome} has stopped at one. */
+    private @Nullable Ref awaited;
+
+    private boolean hasFetched;
 
     /** Whether the class may have been written after {@link #since}. */
     private boolean hasNews;
@@ -123,7 +127,17 @@ final class ShardReader {
 
     /** Whether the last {@link #readSome} has stopped at a value that is on disk. */
     boolean awaitsDisk() {
-        return awaitsDisk;
+        return awaited != null;
+    }
+
+    /** Whether the value that it has waited for could not be read. Ask before each {@link #readSome}. */
+    boolean hasFetchFailed() {
+        return hasFetched && awaited != null && !local.shards().isAtHand(shard, awaited);
+    }
+
+    /** The place at which it is reading. */
+    long place() {
+        return place;
     }
 
     /**
@@ -140,16 +154,22 @@ final class ShardReader {
                 + shards.changed(
                         shard, inDeletions ? DeletedKeys.prefix(type) : prefix, since, place - first, EFFORT, keys);
         int bytes = 0;
-        awaitsDisk = false;
+        awaited = null;
+        hasFetched = false;
+        Runnable goOn = () -> {
+            hasFetched = true;
+            fetched.run();
+        };
         for (int i = 0; i < keys.size(); i++) {
             Ref key = keys.get(i);
             long at = first + Table.place(key);
             if (i == 0 || at != place) {
                 boolean isFull = i > 0 && bytes >= room;
-                awaitsDisk = !isFull
+                boolean awaitsDisk = !isFull
                         && !shards.isAtHand(shard, key)
-                        && !shards.fetch(shard, keys.subList(i, keys.size()), fetched);
+                        && !shards.fetch(shard, keys.subList(i, keys.size()), goOn);
                 if (isFull || awaitsDisk) {
+                    awaited = awaitsDisk ? key : null;
                     next = at;
                     break;
                 }

@@ -9,6 +9,7 @@ import dev.weft.thread.resident.ShardWriter;
 import dev.weft.thread.resident.StoredKeys;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.wire.Bytes;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -63,8 +64,12 @@ public final class OlderStates {
     }
 
     boolean has(int shard, Ref ref) {
-        int first = local.shards().firstByte(shard, ref);
-        return first >= 0 && first < format && StoredKeys.isObject(ref);
+        try {
+            int first = local.shards().firstByte(shard, ref);
+            return first >= 0 && first < format && StoredKeys.isObject(ref);
+        } catch (UncheckedIOException _) {
+            return false; // only a state that this release has changed in part needs the disk for that
+        }
     }
 
     /** Null if the object has none. */

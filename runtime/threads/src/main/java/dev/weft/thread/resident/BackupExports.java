@@ -4,6 +4,7 @@ import dev.weft.model.Ref;
 import dev.weft.model.SavedState;
 import dev.weft.model.Stamp;
 import dev.weft.replication.Shards;
+import dev.weft.store.disk.Spool;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.change.StoredValue;
@@ -12,9 +13,8 @@ import dev.weft.thread.state.ThreadSegment;
 import dev.weft.wire.In;
 import dev.weft.wire.Out;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -35,19 +35,17 @@ import org.jspecify.annotations.Nullable;
  * every shard stood at its cut. Holding back only makes that likely, and ends by itself. Every shard was open then, so each
  * write that another had followed was applied in its own shard.
  *
- * <p>A shard is read in parts, and its cold values stay on disk. So a cut holds only one part's keys, and the old values of the objects
- * that have been written before their turn.
+ * <p>A shard is read in parts, and its cold values stay on disk. An object that is written before its turn is taken out of turn, and its old
+ * state waits in the {@link Spool}. Its new version keeps it from being listed again. So a cut holds only one part's keys and a few pages.
  */
 public final class BackupExports {
     private static final long HOLD_NANOS = 1_000 * Limits.MILLI;
     private static final int PAGE_BYTES = 256 * 1024;
+    private static final int SPOOLED_BYTES = 64 * 1024;
     private static final int KEYS_OF_A_PART = 1024;
 
-    /** A shard may be far larger than the heap. So an export fails once its old values take this many allowances, which is a quarter of it. */
+    /** An export fails once the old states that the disk has not taken fill this many allowances, which is a quarter of the heap. */
     private static final int KEPT_ALLOWANCES = 8;
-
-    /** About what the objects take that keep an old value. */
-    private static final int OVERHEAD_BYTES = 128;
 
     /** One shard as it was at a stamp. */
     private static final class Cut {
@@ -61,8 +59,10 @@ public final class BackupExports {
         /** Of the part that is being read. */
         final SequencedSet<Ref> unread = new LinkedHashSet<>();
 
-        /** By part: what each object had that has been written since, and is yet to be read. */
-        final Int2ObjectMap<Map<Ref, byte[]>> replaced = new Int2ObjectOpenHashMap<>();
+        /** What the objects had that were written before their turn: full pages, and the one that is being filled. */
+        final ArrayDeque<Spool.Page> spooled = new ArrayDeque<>();
+
+        Out replaced = new Out(0);
 
         boolean isWritten;
 
@@ -71,15 +71,16 @@ public final class BackupExports {
             this.parts = Math.toIntExact(keys / KEYS_OF_A_PART + 1);
         }
 
-        Map<Ref, byte[]> replacedIn(int part) {
-            return replaced.computeIfAbsent(part, _ -> new LinkedHashMap<>());
+        byte[] takeReplaced() {
+            byte[] page = replaced.toBytes();
+            replaced = new Out(0);
+            return page;
         }
     }
 
     private static final class Export {
         final Int2ObjectLinkedOpenHashMap<Cut> cuts = new Int2ObjectLinkedOpenHashMap<>();
         boolean holding = true;
-        long keptBytes;
 
         /** Why a value was replaced without being kept. */
         @Nullable
@@ -87,7 +88,15 @@ public final class BackupExports {
 
         void fail(String why) {
             failure = why;
-            cuts.values().forEach(cut -> cut.replaced.clear());
+            dropPages();
+        }
+
+        void dropPages() {
+            for (Cut cut : cuts.values()) {
+                cut.spooled.forEach(Spool.Page::drop);
+                cut.spooled.clear();
+                cut.replaced = new Out(0);
+            }
         }
     }
 
@@ -117,28 +126,31 @@ public final class BackupExports {
 
     private void keepValue(Export export, Cut cut, int shard, Ref ref) {
         cut.isWritten = true;
-        int part = Shards.part(ref, cut.parts);
         if (export.failure != null
-                || (part < cut.nextPart && !cut.unread.contains(ref))
                 || StoredKeys.isOfTheShard(ref)
-                || !isAsAtCut(cut, shard, ref)) {
+                || !isAsAtCut(cut, shard, ref)
+                || (Shards.part(ref, cut.parts) < cut.nextPart && !cut.unread.remove(ref))) {
             return;
         }
         try {
-            byte[] value = Objects.requireNonNull(local.shards().read(shard, ref));
-            cut.replacedIn(part).put(ref, value);
-            export.keptBytes += keptBytes(ref, value);
+            write(shard, ref, cut.replaced);
         } catch (UncheckedIOException e) {
             export.fail(String.valueOf(e.getMessage()));
         }
-        if (export.keptBytes / KEPT_ALLOWANCES > local.shards().room().budget().allowance()) {
-            export.fail("the objects that were changed meanwhile have outgrown the memory of "
-                    + local.nameOf(local.self) + ". Try again when fewer change");
+        if (cut.replaced.size() >= SPOOLED_BYTES) {
+            Spool spool = local.shards().spool();
+            cut.spooled.add(spool.add(cut.takeReplaced()));
+            if (spool.heapBytes() / KEPT_ALLOWANCES
+                    > local.shards().room().budget().allowance()) {
+                export.fail("the objects that were changed meanwhile have outgrown the memory of "
+                        + local.nameOf(local.self) + ": " + spool.trouble());
+            }
         }
     }
 
-    private static long keptBytes(Ref ref, byte[] value) {
-        return (long) OVERHEAD_BYTES + ref.bytes().length + value.length;
+    private void write(int shard, Ref ref, Out page) {
+        In stored = Objects.requireNonNull(local.shards().view(shard, ref));
+        new SavedState(ref, StoredValue.state(stored)).write(page);
     }
 
     private boolean isAsAtCut(Cut cut, int shard, Ref ref) {
@@ -155,7 +167,10 @@ public final class BackupExports {
                         new Cut(local.shards().written(shard), local.shards().size(shard)));
             }
         }
-        exports.put(reader, export);
+        Export earlier = exports.put(reader, export);
+        if (earlier != null) {
+            earlier.dropPages();
+        }
         local.loop.schedule(HOLD_NANOS, () -> release(export));
         return stamps(export);
     }
@@ -190,51 +205,78 @@ public final class BackupExports {
 
     /** Refs and states; an empty page is the last. Null if the thread is to ask again when it is woken. */
     public @Nullable Reply page(ThreadSegment segment, int shard) {
-        Shards shards = local.shards();
         Export export = exports.get(segment.id.origin());
         Cut cut = export == null ? null : export.cuts.get(shard);
-        if (export == null || cut == null || Stamp.term(cut.stamp) != shards.term(shard)) {
+        if (export == null
+                || cut == null
+                || Stamp.term(cut.stamp) != local.shards().term(shard)) {
             return Reply.of(Reply.Kind.FAILED, "shard " + shard + " moved while it was being read");
         }
         if (export.failure != null) {
             return Reply.of(Reply.Kind.FAILED, export.failure);
         }
+        if (!cut.spooled.isEmpty()) {
+            return spooledPage(segment, export, cut);
+        }
         while (cut.unread.isEmpty() && cut.nextPart < cut.parts) {
             listNextPart(cut, shard);
         }
-        if (cut.unread.isEmpty()) {
-            export.cuts.remove(shard);
-            return Reply.DONE;
+        if (!cut.unread.isEmpty()) {
+            return unreadPage(segment, cut, shard);
         }
-        Map<Ref, byte[]> replaced = cut.replacedIn(cut.nextPart - 1);
+        if (cut.replaced.size() == 0) {
+            export.cuts.remove(shard);
+        }
+        return Reply.done(cut.takeReplaced());
+    }
+
+    private static @Nullable Reply spooledPage(ThreadSegment segment, Export export, Cut cut) {
+        try {
+            byte[] page = cut.spooled.element().take(segment::wake);
+            if (page == null) {
+                return null;
+            }
+            cut.spooled.remove();
+            return Reply.done(page);
+        } catch (UncheckedIOException e) {
+            String why = String.valueOf(e.getMessage());
+            export.fail(why);
+            return Reply.of(Reply.Kind.FAILED, why);
+        }
+    }
+
+    private @Nullable Reply unreadPage(ThreadSegment segment, Cut cut, int shard) {
+        Shards shards = local.shards();
         Out page = new Out();
         while (page.size() < PAGE_BYTES && !cut.unread.isEmpty()) {
-            Ref ref = cut.unread.getFirst();
-            byte[] kept = replaced.remove(ref);
-            if (kept == null && !shards.isAtHand(shard, ref)) {
+            if (!shards.isAtHand(shard, cut.unread.getFirst())) {
                 // With a page to send, this only reads ahead.
                 var _ = shards.fetch(shard, cut.unread, page.size() == 0 ? segment::wake : () -> {});
                 break;
             }
-            cut.unread.removeFirst();
-            export.keptBytes -= kept == null ? 0 : keptBytes(ref, kept);
-            In stored = kept != null ? new In(kept) : Objects.requireNonNull(shards.view(shard, ref));
-            new SavedState(ref, StoredValue.state(stored)).write(page);
+            write(shard, cut.unread.removeFirst(), page);
         }
         return page.size() == 0 ? null : Reply.done(page.toBytes());
     }
 
     private void listNextPart(Cut cut, int shard) {
-        int part = cut.nextPart++;
-        cut.replaced.remove(part - 1);
-        local.shards().refs(shard, Reply.EMPTY, part, cut.parts).stream()
-                .filter(ref -> isAsAtCut(cut, shard, ref))
+        local.shards().refs(shard, Reply.EMPTY, cut.nextPart++, cut.parts).stream()
+                .filter(ref -> isAsAtCut(cut, shard, ref) && !StoredKeys.isOfTheShard(ref))
                 .forEach(cut.unread::add);
-        cut.unread.addAll(cut.replacedIn(part).keySet());
-        cut.unread.removeIf(StoredKeys::isOfTheShard);
     }
 
     public void viewChanged() {
+        exports.forEach((reader, export) -> {
+            if (local.isGone(reader)) {
+                export.dropPages();
+            }
+        });
         exports.keySet().removeIf(local::isGone);
+    }
+
+    /** The spool outlasts this incarnation. */
+    public void expelled() {
+        exports.values().forEach(Export::dropPages);
+        exports.clear();
     }
 }

@@ -39,7 +39,8 @@ final class Feeds {
     }
 
     static void besidePeak() throws Exception {
-        Lab.on(ClusterSpec.of(8, app()), cluster -> {
+        // The ports of an owned cluster stay reserved, so a roll could not start its processes again.
+        Lab.on(ClusterSpec.of(8, app()), Lifetime.DETACHED, cluster -> {
             Process load = startPeak(cluster);
             try (Client reader = new Client(cluster.client("reader", READER))) {
                 reader.ask("follow 45");

@@ -32,8 +32,12 @@ final class Lab {
     }
 
     static void on(ClusterSpec spec, Trial trial) throws Exception {
+        on(spec, Lifetime.OWNED, trial);
+    }
+
+    static void on(ClusterSpec spec, Lifetime lifetime, Trial trial) throws Exception {
         try (Scratch scratch = new Scratch("weft-operations-")) {
-            trial.run(up(scratch.dir(), spec));
+            trial.run(LocalCluster.up(scratch.dir(), spec, lifetime, _ -> {}));
             scratch.discardLogs();
         }
     }

@@ -19,7 +19,7 @@ final class UnderLoad {
 
     /** Any run tries these. */
     private static final List<String> ALWAYS = List.of(
-            "P1", "P2", "P3", "P4", "P5", "P8", "TOLD", "CAUSE", "WITHIN", "FORK", "TRYLOCK", "FEED", "PROGRESS");
+            "P1", "P2", "P3", "P4", "P5", "P8", "TOLD", "CAUSE", "WITHIN", "FORK", "TRYLOCK", "FEED", "HOTKEY", "PATCH", "PROGRESS");
 
     /** The open bug {@code late-interrupts} can break these, on a node that is cold or has just lost a peer. */
     private static final List<String> LATE_INTERRUPTS = List.of("RESUMED", "LIMITS");

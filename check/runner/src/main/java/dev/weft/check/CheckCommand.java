@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -59,6 +60,12 @@ public final class CheckCommand implements Callable<Integer> {
     int nodes = 8;
 
     @Option(
+            names = "--cold",
+            paramLabel = "N",
+            description = "So many of those nodes keep nearly all their states on disk.")
+    int cold;
+
+    @Option(
             names = "--zones",
             description = "Zones of the fresh cluster: none, or 3 or more. It then loses whole zones too.")
     int zones;
@@ -82,7 +89,7 @@ public final class CheckCommand implements Callable<Integer> {
             showDefaultValue = CommandLine.Help.Visibility.NEVER,
             completionCandidates = Kinds.class,
             description =
-                    "Any of ${COMPLETION-CANDIDATES}. Those from isolate on need --root. Default: all that can run, but drain, roll and lag-then-old-disk.")
+                    "Any of ${COMPLETION-CANDIDATES}. Those from isolate on need --root. Default: all that can run, but stutter, drain, roll and lag-then-old-disk.")
     List<String> faults = new ArrayList<>();
 
     @Option(
@@ -141,7 +148,7 @@ public final class CheckCommand implements Callable<Integer> {
             loadExisting(dir, workload);
             return part == null ? conclude(folder, JudgeCommand.CLOCK_ERROR, Optional.empty()) : 0;
         }
-        LocalCheck check = new LocalCheck(workload, nodes, zones, root, kinds, victims);
+        LocalCheck check = new LocalCheck(workload, nodes, cold, zones, root, kinds, victims);
         return conclude(folder, Duration.ZERO, check.run(Duration.ofSeconds(seconds), minFaults));
     }
 
@@ -176,10 +183,12 @@ public final class CheckCommand implements Callable<Integer> {
         require(rate > 0 && rate <= 1e6, "--rate takes more than 0 and at most 1000000 plans a second");
         require(hot >= 0 && hot <= 1, "--hot takes a share from 0 to 1");
         require(nodes >= 3, "--nodes takes 3 or more, so that every object has its three copies");
+        require(cold >= 0 && cold <= nodes, "--cold takes from 0 to the number of nodes");
         require(zones == 0 || (zones >= 3 && zones <= nodes), "--zones takes 0, or from 3 to the number of nodes");
         require(clients >= 2 && clients < Workload.MAX_CLIENTS, "--clients takes 2 to " + (Workload.MAX_CLIENTS - 1));
         CommandLine.ParseResult given = spec.commandLine().getParseResult();
-        for (String option : List.of("--nodes", "--zones", "--faults", "--victims", "--min-faults", "--root")) {
+        for (String option :
+                List.of("--nodes", "--cold", "--zones", "--faults", "--victims", "--min-faults", "--root")) {
             require(
                     dir == null || !given.hasMatchedOption(option),
                     option + " is for a fresh cluster; leave out it or --dir");
@@ -197,9 +206,9 @@ public final class CheckCommand implements Callable<Integer> {
         for (String name : faults) {
             require(Kinds.NAMES.contains(name), "there is no fault \"" + name + "\"; choose from " + Kinds.NAMES);
         }
-        kinds.removeIf(kind -> faults.isEmpty()
-                ? !kind.isUsual() || (kind.needsRoot() && !root) || (kind.needsZones() && zones == 0)
-                : !faults.contains(kind.toString()));
+        Predicate<FaultKind> canRun = kind -> (root || !kind.needsRoot()) && (zones > 0 || !kind.needsZones());
+        kinds.removeIf(kind -> !faults.contains(kind.toString())
+                && !(canRun.test(kind) && (faults.isEmpty() ? kind.isUsual() : faults.contains("all"))));
         kinds.forEach(kind -> require(root || !kind.needsRoot(), "the fault " + kind + " needs --root"));
         kinds.forEach(kind -> require(zones > 0 || !kind.needsZones(), "the fault " + kind + " needs --zones"));
         return kinds;
@@ -222,7 +231,7 @@ public final class CheckCommand implements Callable<Integer> {
     /** The values of {@code --faults}. */
     static final class Kinds implements Iterable<String> {
         static final List<String> NAMES = Stream.concat(
-                        Stream.of("none"), Stream.of(FaultKind.values()).map(FaultKind::toString))
+                        Stream.of("none", "all"), Stream.of(FaultKind.values()).map(FaultKind::toString))
                 .toList();
 
         @Override

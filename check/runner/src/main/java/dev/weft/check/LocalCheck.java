@@ -11,6 +11,7 @@ import dev.weft.check.run.Workload;
 import dev.weft.local.ClusterSpec;
 import dev.weft.local.Lifetime;
 import dev.weft.local.LocalCluster;
+import dev.weft.local.Role;
 import dev.weft.local.Server;
 import dev.weft.local.Undo;
 import dev.weft.local.UserError;
@@ -22,10 +23,21 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
 
 /** A check on a fresh cluster on this machine, with faults. Its data is removed afterwards; its logs stay. */
-record LocalCheck(Workload workload, int nodes, int zones, boolean root, Set<FaultKind> kinds, List<Victim> victims) {
+record LocalCheck(
+        Workload workload,
+        int nodes,
+        int coldNodes,
+        int zones,
+        boolean root,
+        Set<FaultKind> kinds,
+        List<Victim> victims) {
     private static final Duration RAMP_UP = Duration.ofSeconds(4);
+
+    /** A few large cells, or some hundred small ones. */
+    private static final String COLD_OPTION = "-Dweft.warmKilobytes=128";
 
     /** Returns what cut it short, if anything did. The record is worth judging even then. */
     Optional<String> run(Duration time, int leastFaults) throws IOException, InterruptedException {
@@ -37,8 +49,17 @@ record LocalCheck(Workload workload, int nodes, int zones, boolean root, Set<Fau
                 .withMachines(Math.max(Math.max(3, zones), nodes / 2))
                 .withZones(zones);
         if (lab.isPresent()) {
-            spec = spec.withHosts(lab.get()::host).withLaunchHook(lab.get()::fit);
+            spec = spec.withHosts(lab.get()::host);
         }
+        List<String> cold = IntStream.rangeClosed(1, coldNodes)
+                .mapToObj(number -> Role.NODE + "-" + number)
+                .toList();
+        spec = spec.withLaunchHook((process, command) -> {
+            if (cold.contains(process.name())) {
+                command.command().add(1, COLD_OPTION);
+            }
+            lab.ifPresent(it -> it.fit(process, command));
+        });
         Runnable removeData = () -> {
             if (LocalCluster.exists(dir)) {
                 LocalCluster.open(dir).close();

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Saved writes. Cells are judged a slice at a time, each in its own pass over the files, so that a longer record costs
@@ -36,6 +37,13 @@ final class DataRules {
         }
         if (complete) {
             judgeCauses();
+            for (Path file : files) {
+                RecordFile.read(file, event -> {
+                    if (event instanceof Event.Booked booked) {
+                        judgeBooking(booked);
+                    }
+                });
+            }
         }
     }
 
@@ -54,7 +62,7 @@ final class DataRules {
             });
             RecordFile.read(file, event -> {
                 if (event instanceof Event.Fed fed
-                        && fed.type().equals("Cell")
+                        && fed.type().endsWith("Cell")
                         && Integer.parseInt(fed.key()) % slices == slice) {
                     histories
                             .computeIfAbsent(Integer.parseInt(fed.key()), create)
@@ -78,6 +86,22 @@ final class DataRules {
                 }
             });
         }
+    }
+
+    private void judgeBooking(Event.Booked booked) {
+        long left = IntStream.rangeClosed(1, booked.writes())
+                .filter(step -> survivors.contains(Ids.write(booked.booking(), step)))
+                .count();
+        boolean isRight = switch (booked.fate()) {
+            case OPEN -> left == 0 || left == booked.writes();
+            case COMMITTED -> left == booked.writes();
+            case UNDONE -> left == 0;
+        };
+        verdict.check(
+                Rule.HOTKEY,
+                isRight,
+                () -> "%d of the %d writes of the %s booking %s survived"
+                        .formatted(left, booked.writes(), booked.fate(), Ids.show(booked.booking())));
     }
 
     private void judgeCause(long write, String how, long cause) {

@@ -1,5 +1,6 @@
 package dev.weft.check.judge;
 
+import java.util.Locale;
 import dev.weft.check.record.Event;
 import dev.weft.check.record.Fault;
 import dev.weft.check.record.RecordFile;
@@ -26,6 +27,7 @@ public final class Judge {
     private final List<Fault> faults;
     private final Map<Event.Kind, Long> returned = new EnumMap<>(Event.Kind.class);
     private long failed;
+    private long failedInUndoings;
 
     private Judge(Path folder) throws IOException {
         files = RecordFile.under(folder);
@@ -55,7 +57,8 @@ public final class Judge {
         List<Event.Evicted> evictions = watched.evictions();
         verdict.summarise("%d faults, %d evictions of nodes"
                 .formatted(faults.stream().map(Fault::start).distinct().count(), evictions.size()));
-        judgeOperations(new Touches(timeline, locateObjects(watched, timeline), true));
+        Undoings undoings = new Undoings(clockError);
+        judgeOperations(new Touches(timeline, locateObjects(watched, timeline, undoings), true), undoings);
         new DataRules(files, timeline, verdict).judge((int) (bytes / BYTES_PER_SLICE) + 1);
         for (Path file : files) {
             FeedRules.judge(file, verdict);
@@ -77,6 +80,7 @@ public final class Judge {
             switch (fault.effect()) {
                 case POWERED_OFF -> verdict.tested(Rule.P9);
                 case DISK_CHANGED -> verdict.tested(Rule.P10);
+                case SLOWED -> SlowRules.judge(fault, watched, timeline, verdict);
                 default -> {}
             }
         }
@@ -103,21 +107,26 @@ public final class Judge {
         return counts.values().stream().reduce(0L, Math::max);
     }
 
-    private Whereabouts locateObjects(Watched watched, Timeline timeline) throws IOException {
+    private Whereabouts locateObjects(Watched watched, Timeline timeline, Undoings undoings) throws IOException {
         Whereabouts whereabouts = new Whereabouts(watched, timeline);
         for (Path file : files) {
-            Operation.read(file, whereabouts::add).operations().forEach(whereabouts::add);
+            Consumer<Operation> note = whereabouts::add;
+            Operation.read(file, note.andThen(undoings::add)).operations().forEach(whereabouts::add);
         }
         return whereabouts;
     }
 
-    private void judgeOperations(Touches touches) throws IOException {
+    private void judgeOperations(Touches touches, Undoings undoings) throws IOException {
         ThreadRules threads = new ThreadRules(touches, verdict);
         LockRules locks = new LockRules(touches.timeline(), verdict);
         Excuses excuses = new Excuses(touches, verdict);
         Consumer<Operation> judgeCall = call -> {
-            threads.judge(call);
-            excuses.add(call);
+            if (undoings.explain(call)) {
+                failedInUndoings++;
+            } else {
+                threads.judge(call);
+                excuses.add(call);
+            }
             failed += call.ended().outcome() == Event.Outcome.RETURNED ? 0 : 1;
         };
         for (Path file : files) {
@@ -136,5 +145,8 @@ public final class Judge {
         locks.finish();
         verdict.summarise("%d threads failed; returned: %s".formatted(failed, returned));
         excuses.finish();
+        if (failedInUndoings > 0) {
+            verdict.summarise(String.format(Locale.ROOT, "%,11d failed in a cell where a transaction was undone", failedInUndoings));
+        }
     }
 }

@@ -39,7 +39,7 @@ final class LimitRules {
     }
 
     private void time(Operation op, long late) {
-        if (!touches.any(op, op.from(), op.to())) {
+        if (!touches.any(op, op.from(), op.to()) && !touches.timeline().hasSlowNode(op.from(), op.to())) {
             verdict.checkTime(
                     Rule.LIMITS,
                     late,

@@ -35,12 +35,13 @@ record Operation(String client, Event.Began began, List<Event.OfOperation> event
         return events.stream().filter(type::isInstance).map(type::cast).findFirst();
     }
 
-    /** A plan, a sweep, a submission or a transfer reads objects whose last write may follow another thread's unsaved release, on any node. */
+    /** A plan, a sweep, a submission or a transaction reads objects whose last write may follow another thread's unsaved release, on any node. */
     boolean dependsOnEveryNode() {
         return began.kind() == Event.Kind.PLAN
                 || began.kind() == Event.Kind.SWEEP
                 || began.kind() == Event.Kind.SUBMIT
-                || began.kind() == Event.Kind.TRANSFER;
+                || began.kind() == Event.Kind.TRANSFER
+                || began.kind() == Event.Kind.BOOKING;
     }
 
     long[] objects() {

@@ -17,6 +17,8 @@ public enum Rule {
     TOLD("nobody is told of a release that is then lost", ""),
     CAUSE("no write outlives what it saw or followed", ""),
     ATOMIC("a transaction counts whole and once, or not at all", ""),
+    HOTKEY("so does one that passes a hot object on early", ""),
+    PATCH("a large state that is saved in parts stays whole", ""),
     WITHIN("a deadline is raised once, and never early", ""),
     FORK("a child is cancelled once, and only for a cause", ""),
     TRYLOCK("tryLock runs its body once, or waits out its limit", ""),
@@ -24,6 +26,7 @@ public enum Rule {
     SUBMIT("no step runs twice, and no attempts overlap", ""),
     FEED("a feed gives saved states in order, and the last", ""),
     ZONE("every object serves again within 5 s of a zone's loss", "outage"),
+    SLOW("a slow node is relieved of its shards within 10 s", "relief"),
     PROGRESS("untouched threads finish, and every lock is freed", ""),
     HEALTH("no healthy node is evicted", ""),
     RECORD("the record is complete", "");

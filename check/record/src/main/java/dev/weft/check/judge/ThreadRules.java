@@ -53,6 +53,11 @@ final class ThreadRules {
                             least <= found && found <= most,
                             () -> "%s came to %d, not %d to %d, in %s"
                                     .formatted(what, found, least, most, touches.describe(op)));
+                case Event.Hashed(long _, int cell, boolean isWhole) ->
+                    verdict.check(
+                            Rule.PATCH,
+                            isWhole,
+                            () -> "the parts of cell " + cell + " did not fit their hash in " + touches.describe(op));
                 case Event.WokeSpuriously _ ->
                     verdict.check(
                             Rule.P8,
@@ -122,6 +127,9 @@ final class ThreadRules {
 
     /** The rule that times an interrupt, unless its head may have been out of reach. */
     private Optional<Rule> timedBy(Operation op, Event.Interrupted sent, Event.Raised raised) {
+        if (timeline.hasSlowNode(sent.sentAt(), raised.raisedAt())) {
+            return Optional.empty();
+        }
         List<String> ends = List.of(sent.sender(), raised.head());
         if (raised.arrivedAt() + timeline.clockError() < sent.sentAt()) {
             return timeline.injected(ends, sent.sentAt(), raised.raisedAt())

@@ -9,12 +9,13 @@ import java.util.stream.Stream;
 
 /**
  * Which faults were at work when. A fault counts from its start until 5 s after its end, and on until the cluster is
- * ready, but for at most {@link #RECOVERY}. Harmless faults do not count.
+ * ready, but for at most {@link #RECOVERY}. Harmless faults do not count, nor does a slow node.
  */
 final class Timeline {
     static final long RECOVERY = 10_000_000;
 
     private final List<Span> spans;
+    private final List<Fault> slowings;
     private final Set<String> clients;
     private final Watched watched;
     private final long clockError;
@@ -27,7 +28,10 @@ final class Timeline {
         this.watched = watched;
         this.clockError = clockError;
         List<Fault> harmful = faults.stream()
-                .filter(fault -> fault.effect() != Fault.Effect.HARMLESS)
+                .filter(fault -> fault.effect() != Fault.Effect.HARMLESS && fault.effect() != Fault.Effect.SLOWED)
+                .toList();
+        slowings = faults.stream()
+                .filter(fault -> fault.effect() == Fault.Effect.SLOWED)
                 .toList();
         spans = harmful.stream()
                 .map(fault -> new Span(fault, over(fault), nodesOf(fault).toList(), wideFrom(fault, harmful)))
@@ -87,6 +91,12 @@ final class Timeline {
                         .allMatch(other ->
                                 other.equals(fault) || (other.start() < fault.start() && !runsInto(other, fault))))
                 .findAny();
+    }
+
+    /** Whether some node's time was being withheld. The limit of 200 ms assumes that none is. */
+    boolean hasSlowNode(long from, long to) {
+        return slowings.stream()
+                .anyMatch(fault -> fault.start() - clockError <= to && from <= fault.end() + clockError);
     }
 
     /** Whether a fault that may have stopped whole shards was at work. */

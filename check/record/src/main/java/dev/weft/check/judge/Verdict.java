@@ -42,9 +42,10 @@ public final class Verdict {
         return broken;
     }
 
-    /** The rules that the run never put to the test, but for the three that extend others, and the one that needs zones. */
+    /** The rules that the run never put to the test, but for the three that extend others, and the two that need zones or a slow node. */
     public Set<Rule> untried() {
-        Set<Rule> untried = EnumSet.complementOf(EnumSet.of(Rule.RESUMED, Rule.QUEUED, Rule.LIMITS, Rule.ZONE));
+        Set<Rule> untried =
+                EnumSet.complementOf(EnumSet.of(Rule.RESUMED, Rule.QUEUED, Rule.LIMITS, Rule.ZONE, Rule.SLOW));
         untried.removeIf(rule -> tally(rule).cases + tally(rule).violations > 0);
         return untried;
     }

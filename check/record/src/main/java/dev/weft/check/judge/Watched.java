@@ -49,6 +49,15 @@ final class Watched {
         return !owners.subMap(from, true, to + THREE_LOOKS, true).isEmpty();
     }
 
+    /** The first time from this one on at which the node was seen to own no shard, or {@link #NEVER}. */
+    long firstWithoutShards(String node, long time) {
+        return owners.tailMap(Objects.requireNonNullElse(owners.floorKey(time), time), true).values().stream()
+                .filter(map -> !map.nodes().contains(node))
+                .mapToLong(map -> Math.max(time, map.at()))
+                .findFirst()
+                .orElse(NEVER);
+    }
+
     boolean hasOwners() {
         return !owners.isEmpty();
     }

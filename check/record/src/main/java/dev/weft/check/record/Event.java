@@ -45,7 +45,17 @@ public sealed interface Event {
         /** A chain whose head is cancelled by a deadline, or by what becomes of its parent. */
         LIMIT,
         /** A submission of three steps, from its making until it is joined. */
-        SUBMIT
+        SUBMIT,
+        /** A transaction that writes some cells, and a hot one last. */
+        BOOKING
+    }
+
+    /** What must become of a booking's writes. */
+    enum Fate {
+        /** All or none survive. */
+        OPEN,
+        COMMITTED,
+        UNDONE
     }
 
     /** Why the runtime cancels the thread of a {@link Kind#LIMIT}. */
@@ -145,6 +155,12 @@ public sealed interface Event {
 
     /** A cell at the very end, with the {@link Ids#digest} of all its writes. */
     record Swept(long op, int cell, long version, long digest) implements OfOperation {}
+
+    /** The writes of that booking are those of its first steps. A repeat by its ID is another operation. */
+    record Booked(long op, long booking, int writes, Fate fate) implements OfOperation {}
+
+    /** Whether a large cell's parts fitted the hash that its last write had noted. */
+    record Hashed(long op, int cell, boolean isWhole) implements OfOperation {}
 
     /** A transaction has returned a number that had to lie between those two. */
     record Counted(long op, String what, long least, long most, long found) implements OfOperation {}

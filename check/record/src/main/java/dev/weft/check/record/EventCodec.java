@@ -39,7 +39,9 @@ final class EventCodec {
             Event.Submitted.class,
             Event.Fed.class,
             Event.Compared.class,
-            Event.ReaderThrew.class);
+            Event.ReaderThrew.class,
+            Event.Booked.class,
+            Event.Hashed.class);
     private static final List<RecordComponent[]> COMPONENTS =
             TYPES.stream().map(Class::getRecordComponents).toList();
     private static final List<Constructor<?>> CONSTRUCTORS = TYPES.stream()
@@ -110,7 +112,7 @@ final class EventCodec {
                 value = Arrays.stream(ids).mapToObj(Ids::show).toList();
             } else if (value instanceof long[] numbers) {
                 value = Arrays.toString(numbers);
-            } else if (Set.of("op", "write", "holder").contains(component.getName())) {
+            } else if (Set.of("op", "booking", "write", "holder").contains(component.getName())) {
                 value = Ids.show((Long) value);
             }
             line.append(' ').append(component.getName()).append('=').append(value);

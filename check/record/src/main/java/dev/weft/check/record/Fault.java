@@ -32,6 +32,8 @@ public record Fault(long start, long end, Effect effect, List<String> targets, S
         CUT_OFF,
         /** Anything else that may cost them their membership, such as a bad link or disk. */
         DISTURBED,
+        /** Given only a part of their time. That may make a signal late, and excuses nothing else. */
+        SLOWED,
         /** Something that should make no difference, such as a jump of the wall clock. */
         HARMLESS;
 

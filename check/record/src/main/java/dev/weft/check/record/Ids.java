@@ -22,7 +22,11 @@ public final class Ids {
 
     /** An object whose key has no tag. The number gives its shard. */
     public static long object(Class<?> type, String key) {
-        return Ref.of(type.getName(), key).hash();
+        return object(type.getName(), key);
+    }
+
+    public static long object(String className, String key) {
+        return Ref.of(className, key).hash();
     }
 
     public static int client(long id) {

@@ -18,6 +18,8 @@ public enum FaultKind {
     LONG_PAUSE(Needs.NOTHING, Scope.ANY_PROCESS),
     /** Three to seven pauses of 0.3 to 2.7 s, with 5 to 400 ms between them. */
     BLIPS(Needs.NOTHING, Scope.ANY_PROCESS),
+    /** A node stands still for half of the time, 40 to 120 ms at a stretch, for 12 to 16 s. */
+    STUTTER(Needs.NOTHING, Scope.NODE),
     /** A node is drained, and taken back. That excuses nothing. */
     DRAIN(Needs.NOTHING, Scope.NODE),
     /** The same, but it is killed and started again once it is empty. */
@@ -100,7 +102,7 @@ public enum FaultKind {
     }
 
     public boolean isUsual() {
-        return this != LAG_THEN_OLD_DISK && this != DRAIN && this != ROLL;
+        return this != LAG_THEN_OLD_DISK && this != STUTTER && this != DRAIN && this != ROLL;
     }
 
     /** The effect by which it puts P9 or P10 to the test, if it does. */

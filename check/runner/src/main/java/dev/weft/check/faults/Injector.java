@@ -49,6 +49,7 @@ final class Injector {
             case PAUSE -> whilePaused(() -> sleep(2_500, 8_000));
             case LONG_PAUSE -> whilePaused(() -> sleep(8_000, 60_000));
             case BLIPS -> blip();
+            case STUTTER -> logged(Effect.SLOWED, this::stutter);
             case DRAIN, ROLL -> logged(Effect.HARMLESS, () -> drain(first));
             case CRASH_IN_DRAIN -> crashInDrain(first);
             case MACHINE, POWER_CUT -> logged(Effect.POWERED_OFF, () -> cutPower(() -> sleep(500, 6_000)));
@@ -135,6 +136,16 @@ final class Injector {
         for (int times = random.nextInt(3, 8); times > 0; times--) {
             whilePaused(() -> Thread.sleep(random.nextInt(300, 2_700)));
             sleep(5, 400);
+        }
+    }
+
+    private void stutter() throws InterruptedException {
+        long end = clock.now() + random.nextLong(12_000_000, 16_000_000);
+        while (clock.now() < end) {
+            stage.signal("STOP", targets);
+            sleep(40, 120);
+            stage.signal("CONT", targets);
+            sleep(40, 120);
         }
     }
 

@@ -44,6 +44,7 @@ public final class Nemesis {
             Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
     private final Set<Fault.Effect> effects = ConcurrentHashMap.newKeySet();
     private int injected;
+    private boolean hasLostAllPower;
 
     private record Card(FaultKind kind, Victim victim) {}
 
@@ -71,6 +72,10 @@ public final class Nemesis {
         while (!cards.isEmpty() && (System.nanoTime() < deadline || injected < leastFaults || hasUntriedPromise())) {
             round();
             stage.cluster().awaitReady(RECOVERY_LIMIT);
+            if (hasLostAllPower) {
+                stage.clients().startThoseTurnedAway();
+                hasLostAllPower = false;
+            }
             for (String process : stage.names()) {
                 if (!stage.alive(process)) {
                     throw new UserError(process + " has died by itself; see its log");
@@ -113,6 +118,7 @@ public final class Nemesis {
     /** {@code afterController} says that another controller may still be catching up. */
     private Future<?> inject(Card card, List<String> targets, boolean afterController) {
         injected++;
+        hasLostAllPower |= card.kind == FaultKind.POWER_CUT;
         System.err.println("fault " + injected + ": " + card.kind + " " + String.join(" ", targets));
         boolean noMajority = afterController || card.kind.scope == FaultKind.Scope.CLUSTER;
         Injector injector =

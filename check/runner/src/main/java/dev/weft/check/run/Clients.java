@@ -28,6 +28,10 @@ public final class Clients implements AutoCloseable {
     private final BiConsumer<String, ProcessBuilder> launchHook;
     private final Map<String, Load> loads = new LinkedHashMap<>();
     private final Map<String, Process> processes = new ConcurrentHashMap<>();
+
+    /** Of each client's latest start. It makes that file once it has joined. */
+    private final Map<String, Path> records = new ConcurrentHashMap<>();
+
     private final AtomicInteger starts = new AtomicInteger();
 
     public Clients(Path clusterDir, Workload workload, BiConsumer<String, ProcessBuilder> launchHook) {
@@ -50,16 +54,36 @@ public final class Clients implements AutoCloseable {
 
     /** Returns once all have joined the cluster. */
     public void startAll() throws InterruptedException {
-        Map<String, Load> started = new LinkedHashMap<>();
-        names().forEach(name -> started.put(name, launch(name)));
-        for (Map.Entry<String, Load> client : started.entrySet()) {
-            while (!Files.exists(client.getValue().record())) {
-                if (!process(client.getKey()).isAlive()) {
-                    throw exited(client.getKey());
-                }
-                Thread.sleep(20);
+        names().forEach(this::launch);
+        for (String name : names()) {
+            if (!awaitJoin(name)) {
+                throw exited(name);
             }
         }
+    }
+
+    /** For after a power cut: {@code weft run} refuses to start while the whole cluster is down. Returns once all have joined. */
+    public void startThoseTurnedAway() throws InterruptedException {
+        for (String name : names()) {
+            if (!awaitJoin(name)) {
+                launch(name);
+                if (!awaitJoin(name)) {
+                    throw exited(name);
+                }
+            }
+        }
+    }
+
+    /** False if it has exited before it joined. */
+    private boolean awaitJoin(String name) throws InterruptedException {
+        Path record = Objects.requireNonNull(records.get(name));
+        long deadline = System.nanoTime() + EXIT_LIMIT.toNanos();
+        while (!Files.exists(record) && !process(name).waitFor(Duration.ofMillis(20))) {
+            if (System.nanoTime() - deadline > 0) {
+                throw new UserError(name + " does not join; see " + log(name));
+            }
+        }
+        return Files.exists(record);
     }
 
     /** Starts a dead client again. It carries on the same work, with a new record. */
@@ -88,7 +112,7 @@ public final class Clients implements AutoCloseable {
         processes.values().forEach(process -> process.destroyForcibly().onExit().join());
     }
 
-    private Load launch(String name) {
+    private void launch(String name) {
         int start = starts.incrementAndGet();
         if (start >= Workload.NUMBERS_PER_PART) {
             throw new UserError(
@@ -96,8 +120,8 @@ public final class Clients implements AutoCloseable {
         }
         int lane = Objects.requireNonNull(loads.get(name)).lane();
         Load load = workload.load(lane, workload.part() * Workload.NUMBERS_PER_PART + start);
+        records.put(name, load.record());
         launch(name, "Client", load);
-        return load;
     }
 
     private void launch(String name, String main, Load load) {

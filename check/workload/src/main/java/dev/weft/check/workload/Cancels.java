@@ -23,9 +23,9 @@ import java.util.random.RandomGenerator;
  * ID from a node, either while the call is on its way or up to two seconds later. The target counts what is raised.
  */
 final class Cancels {
-    private static final int HEAD_LIMIT_MILLIS = 40_000;
+    static final int HEAD_LIMIT_MILLIS = 40_000;
     /** How long the target looks out for a second raise, at its head and again at its origin. */
-    private static final int LINGER_MILLIS = 100;
+    static final int LINGER_MILLIS = 100;
 
     /** Longer than a cancel may take. */
     private static final int HOLD_MILLIS = 500;
@@ -41,6 +41,10 @@ final class Cancels {
     private final Posture posture;
     private final int delayMillis;
     private final int hops;
+
+    /** Its frames are all of plain classes, and those before its head leave with their calls. */
+    private final boolean isPlain;
+
     private Session.Helper interrupter = () -> {};
 
     enum Posture {
@@ -168,6 +172,7 @@ final class Cancels {
                 : random.nextInt(10) == 0 ? Posture.SPIN : random.nextBoolean() ? Posture.SLEEP : Posture.WAIT;
         delayMillis = random.nextInt(posture == Posture.SPIN ? 20 : random.nextInt(4) == 0 ? 3 : 2_000);
         hops = random.nextInt(1, 6);
+        isPlain = posture == Posture.WAIT && random.nextBoolean();
         op = session.begin(Event.Kind.CANCEL, "");
     }
 
@@ -185,6 +190,14 @@ final class Cancels {
                     Thread.currentThread().interrupt();
                 }
                 new Linger(posture, relay).via(List.of(relay), List.of());
+                Thread.currentThread().interrupt();
+                session.keys
+                        .courier(number)
+                        .doze(
+                                List.of(),
+                                session.keys.lounge("warm-up-" + session.load.client() + "-" + number),
+                                List.of(),
+                                true);
             }));
         }
         // A client that is restarted during a fault does without.
@@ -194,20 +207,36 @@ final class Cancels {
     static void run(Session session, RandomGenerator random) {
         Cancels cancel = new Cancels(session, random);
         String head = Objects.requireNonNullElseGet(IDLE_HEADS.poll(), () -> "head-" + cancel.op);
-        Event.Ended ended = session.attempt(cancel.op, () -> cancel.run(session.keys.relay(head), random));
+        Event.Ended ended = session.attempt(cancel.op, () -> cancel.run(head, random));
         if (ended.outcome() == Event.Outcome.RETURNED) {
             IDLE_HEADS.add(head);
         }
         session.record(session.after(cancel.interrupter, ended));
     }
 
-    private void run(Relay last, RandomGenerator random) throws InterruptedException, ExecutionException {
+    /** Records the chain's objects, with those of its interrupter, and returns its calls. */
+    private Callable<Report> chain(String head, List<Relay> sender, RandomGenerator random) {
+        if (isPlain) {
+            List<Courier> couriers = random.ints(hops, 0, Keys.RELAYS)
+                    .mapToObj(session.keys::courier)
+                    .toList();
+            Lounge lounge = session.keys.lounge(head);
+            session.calls(op, couriers, List.of(lounge), sender);
+            boolean looksFirst = delayMillis < 1_000;
+            return () ->
+                    couriers.getFirst().doze(List.copyOf(couriers.subList(1, hops)), lounge, List.of(), looksFirst);
+        }
+        Relay last = session.keys.relay(head);
         List<Relay> relays = new ArrayList<>(session.keys.someRelays(hops - 1, random));
         relays.add(last);
+        session.calls(op, relays, sender);
+        return () -> new Linger(posture, last).via(relays, List.of());
+    }
+
+    private void run(String head, RandomGenerator random) throws InterruptedException, ExecutionException {
         List<Relay> sender = session.keys.someRelays(1, random);
-        session.calls(op, relays, way == Event.Way.ID ? sender : List.of());
-        Callable<Report> chain =
-                () -> new Linger(posture, last).via(relays, List.of()).andFurtherRaises();
+        Callable<Report> calls = chain(head, way == Event.Way.ID ? sender : List.of(), random);
+        Callable<Report> chain = () -> calls.call().andFurtherRaises();
         Report report;
         if (way == Event.Way.THREAD) {
             FutureTask<Report> task = new FutureTask<>(chain);

@@ -11,8 +11,7 @@ import java.util.List;
  * A counter that remembers how it got its value. Its journal keeps each write until some client has it on record, so
  * the judge learns the fate of every write, also those of failed threads, and the state stays small.
  *
- * <p>A call to code that is not woven, such as {@link Ids}, makes an object's threads wait for their saves. Only one cell
- * in eight makes such a call, so that the others put overlapping saves to the test.
+ * <p>It is plain, so most of its calls need no thread. {@link GeneralCell} and {@link LargeCell} take the other paths.
  */
 @Shared
 public class Cell {
@@ -30,7 +29,16 @@ public class Cell {
     private long clash;
 
     /** What a thread saw of a cell. */
-    record View(int cell, long version, long write, boolean own, long first, long[] journal, long clash, long digest) {}
+    record View(
+            int cell,
+            long version,
+            long write,
+            boolean own,
+            long first,
+            long[] journal,
+            long clash,
+            long digest,
+            boolean isWhole) {}
 
     /** What the rest of a plan brings back, with the last write that it released, and how many {@link Courier}s it has come back through. */
     record Trip(List<View> views, long released, boolean sawOwnWrite, int couriers) {
@@ -79,6 +87,20 @@ public class Cell {
                 new ArrayList<>(), released, !route.callsBack() || route.cell(0).isHeldBy(route.op()), 0);
     }
 
+    /** Writes the cells from this step to the last one given, in a transaction. Returns that one's version. */
+    synchronized long book(Route route, int step, int last, long saw, boolean declines) {
+        long seen = lastWrite == 0 ? saw : lastWrite;
+        open(route.op());
+        append(route.stops().get(step), saw, 0);
+        if (step < last) {
+            return route.cell(step + 1).book(route, step + 1, last, seen, declines);
+        }
+        if (declines) {
+            throw new Bookings.Declined();
+        }
+        return version;
+    }
+
     synchronized void open(long op) {
         if (holder != 0) {
             clash = holder;
@@ -97,6 +119,11 @@ public class Cell {
     }
 
     synchronized View close(Route.Stop stop, long saw, long followed) {
+        append(stop, saw, followed);
+        return view(stop, true);
+    }
+
+    private void append(Route.Stop stop, long saw, long followed) {
         long write = stop.write();
         int recorded = Math.clamp(stop.recorded() - firstVersion() + 1, 0, journal.length / ENTRY);
         journal = Arrays.copyOfRange(journal, recorded * ENTRY, journal.length + ENTRY);
@@ -105,18 +132,28 @@ public class Cell {
         journal[journal.length - 1] = followed;
         version++;
         lastWrite = write;
-        digest = stop.cell() % 8 == 3 ? Ids.digest(digest, write) : digest * Ids.DIGEST_FACTOR + write;
+        digest = takeIn(stop.cell(), digest, write);
         holder = 0;
-        return view(stop, true);
+    }
+
+    /** Runs for each write, and gives the next digest. */
+    long takeIn(int cell, long digest, long write) {
+        return digest * Ids.DIGEST_FACTOR + write;
+    }
+
+    /** Whether the parts that a subclass adds fit together. */
+    boolean isWhole() {
+        return true;
     }
 
     synchronized View readAll(int cell) {
-        return new View(cell, version, lastWrite, false, firstVersion(), journal, clashOrHolder(), digest);
+        return new View(cell, version, lastWrite, false, firstVersion(), journal, clashOrHolder(), digest, isWhole());
     }
 
     private View view(Route.Stop stop, boolean own) {
         long[] oldest = Arrays.copyOf(journal, Math.min(journal.length, ENTRIES_PER_VIEW * ENTRY));
-        return new View(stop.cell(), version, lastWrite, own, firstVersion(), oldest, clashOrHolder(), digest);
+        return new View(
+                stop.cell(), version, lastWrite, own, firstVersion(), oldest, clashOrHolder(), digest, isWhole());
     }
 
     private long clashOrHolder() {

@@ -47,6 +47,7 @@ public final class Client {
         arrivals(Math.clamp(load.rate() / 40, 4, 25), Limits::run);
         arrivals(Math.clamp(load.rate() / 20, 10, 50), Client::probe);
         arrivals(Math.clamp(load.rate() / 20, 5, 50), Submissions::run);
+        arrivals(Math.clamp(load.rate() / 10, 5, 50), Bookings::run);
         for (int i = 0; i < load.waiters(); i++) {
             String name = load.lane() + "-" + i;
             repeat(random -> Waits.run(session, random, name));

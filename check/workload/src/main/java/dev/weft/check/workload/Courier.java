@@ -14,10 +14,18 @@ public class Courier {
         return trip.carried();
     }
 
-    /** Goes through the others, and {@linkplain Booth#await waits} in the booth. */
-    boolean await(List<Courier> others, Booth booth, long op, List<String> trail) throws InterruptedException {
+    /** Goes through the others, and {@linkplain Lounge#await waits} in the lounge. */
+    boolean await(List<Courier> others, Lounge lounge, long op, List<String> trail) throws InterruptedException {
         return others.isEmpty()
-                ? booth.await(op, trail)
-                : others.getFirst().await(List.copyOf(others.subList(1, others.size())), booth, op, trail);
+                ? lounge.await(op, trail)
+                : others.getFirst().await(List.copyOf(others.subList(1, others.size())), lounge, op, trail);
+    }
+
+    /** Goes through the others, and {@linkplain Lounge#doze dozes} in the lounge. */
+    Cancels.Report doze(List<Courier> others, Lounge lounge, List<String> trail, boolean looksFirst) {
+        List<String> longer = List.copyOf(Errand.extend(trail));
+        return others.isEmpty()
+                ? lounge.doze(longer, looksFirst)
+                : others.getFirst().doze(List.copyOf(others.subList(1, others.size())), lounge, longer, looksFirst);
     }
 }

@@ -17,7 +17,16 @@ record Keys(long seed) {
     static final int ACCOUNTS = 24;
 
     Cell cell(int number) {
-        return Weft.get(Cell.class, key(number));
+        if (isLarge(number)) {
+            return Weft.get(LargeCell.class, key(number));
+        }
+        boolean isGeneral = number % 8 == 1 || number % 8 == 3;
+        return isGeneral ? Weft.get(GeneralCell.class, key(number)) : Weft.get(Cell.class, key(number));
+    }
+
+    /** A tier's hot cells are a small plain one, a large one, and the two sorts of general ones. */
+    static boolean isLarge(int cell) {
+        return cell % 40 == 2;
     }
 
     Relay relay(Object name) {
@@ -38,6 +47,10 @@ record Keys(long seed) {
 
     Booth booth(String name) {
         return Weft.get(Booth.class, key(name));
+    }
+
+    Lounge lounge(String name) {
+        return Weft.get(Lounge.class, key(name));
     }
 
     String key(Object name) {

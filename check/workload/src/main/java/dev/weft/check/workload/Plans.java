@@ -36,9 +36,7 @@ final class Plans {
             }
         });
         if (ended.outcome() != Event.Outcome.RETURNED) {
-            session.calls(
-                    op,
-                    stops.stream().map(stop -> session.keys.cell(stop.cell())).toList());
+            session.calls(op, route.cells());
         }
         session.record(ended);
     }

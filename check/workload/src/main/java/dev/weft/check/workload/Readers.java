@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /** Follows classes by feeds while the faults come, and at the end compares what each reader has with a scan. No fault may fail a reader. */
 final class Readers {
-    static final List<String> CLASSES = List.of("Cell", "Account", "Logbook");
+    static final List<String> CLASSES = List.of("Cell", "GeneralCell", "LargeCell", "Account", "Logbook");
 
     /** A feed makes calls only while it is polled, so this keeps a reader a small part of the load. */
     private static final Duration PAUSE = Duration.ofMillis(200);

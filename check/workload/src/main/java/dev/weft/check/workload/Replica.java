@@ -46,6 +46,8 @@ final class Replica<T> implements AutoCloseable {
     static Replica<?> of(Session session, String className, @Nullable Path file) throws IOException {
         return switch (className) {
             case "Cell" -> new Replica<>(session, Cell.class, Replica::ofCell, file);
+            case "GeneralCell" -> new Replica<>(session, GeneralCell.class, Replica::ofCell, file);
+            case "LargeCell" -> new Replica<>(session, LargeCell.class, Replica::ofCell, file);
             case "Account" ->
                 new Replica<>(session, Account.class, account -> new State(0, account.balance(), 0), file);
             case "Logbook" -> new Replica<>(session, Logbook.class, Replica::ofLogbook, file);
@@ -53,9 +55,10 @@ final class Replica<T> implements AutoCloseable {
         };
     }
 
+    /** One that is not whole gets a last write that no cell has ever had. */
     private static State ofCell(Cell cell) {
         Cell.View seen = cell.readAll(0);
-        return new State(seen.version(), seen.write(), seen.clash());
+        return new State(seen.version(), seen.isWhole() ? seen.write() : -1, seen.clash());
     }
 
     private static State ofLogbook(Logbook logbook) {

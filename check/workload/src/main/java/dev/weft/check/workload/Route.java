@@ -26,6 +26,10 @@ record Route(long op, Keys keys, List<Stop> stops, boolean callsBack, int courie
         return keys.courier((stops.get(step).cell() * 31 + more * 7) % Keys.RELAYS);
     }
 
+    List<Cell> cells() {
+        return stops.stream().map(stop -> keys.cell(stop.cell())).toList();
+    }
+
     Cell cell(int step) {
         return keys.cell(stops.get(step).cell());
     }

@@ -58,6 +58,9 @@ final class Session implements AutoCloseable {
 
     void record(long op, Cell.View view) {
         record(new Event.Saw(op, view.cell(), view.version(), view.write(), view.own(), view.first(), view.journal()));
+        if (Keys.isLarge(view.cell())) {
+            record(new Event.Hashed(op, view.cell(), view.isWhole()));
+        }
         if (view.clash() != 0) {
             record(new Event.Clashed(op, "cell " + view.cell(), view.clash()));
         }

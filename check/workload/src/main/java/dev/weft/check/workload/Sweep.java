@@ -4,6 +4,7 @@ import dev.weft.Weft;
 import dev.weft.check.record.Event;
 import dev.weft.check.record.Load;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.LongConsumer;
 
 /** The last client of a check: takes every lock once, reads every cell, joins the submissions of killed clients, and lets the feeds catch up. Its arguments are a {@link Load}. */
@@ -29,12 +30,11 @@ public final class Sweep {
                     });
                 }
             }
-            for (String key : Weft.keys(Booth.class)) {
-                if (key.startsWith(session.keys.key(""))) {
-                    visit(
-                            session,
-                            "booth " + key,
-                            _ -> Weft.get(Booth.class, key).enterAndLeave());
+            for (Class<? extends Lounge> type : List.of(Lounge.class, Booth.class)) {
+                for (String key : Weft.keys(type)) {
+                    if (key.startsWith(session.keys.key(""))) {
+                        visit(session, "booth " + key, _ -> Weft.get(type, key).enterAndLeave());
+                    }
                 }
             }
             if (session.awaitOperations()) {

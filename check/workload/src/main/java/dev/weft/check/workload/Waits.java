@@ -21,9 +21,10 @@ final class Waits {
     private final RandomGenerator random;
     private final String name;
     private final long op;
+    private final boolean isPlain;
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
 
-    private record Await(List<Courier> couriers, Booth booth, long op) implements Errand<Boolean> {
+    private record Await(List<Courier> couriers, Lounge booth, long op) implements Errand<Boolean> {
         @Override
         public Boolean run(List<String> trail) throws InterruptedException {
             return couriers.isEmpty()
@@ -36,6 +37,7 @@ final class Waits {
         this.session = session;
         this.random = random;
         this.name = name;
+        isPlain = random.nextInt(3) == 0;
         op = session.begin(Event.Kind.WAIT, name);
     }
 
@@ -48,16 +50,17 @@ final class Waits {
         RandomGenerator routes = new SplittableRandom(random.nextLong());
         Session.Helper answerer = session.help(this::answerLater);
         Event.Ended end = session.attempt(op, () -> {
-            boolean canMove = routes.nextInt(3) == 0;
+            boolean canMove = isPlain || routes.nextInt(3) == 0;
             List<Relay> relays = session.keys.someRelays(canMove ? 0 : routes.nextInt(3), routes);
             List<Courier> couriers = routes.ints(Math.max(0, routes.nextInt(-3, 3)), 0, Keys.RELAYS)
                     .mapToObj(session.keys::courier)
                     .toList();
             Await await = new Await(couriers, booth(), op);
-            Booth outer = session.keys.booth("outer-" + name);
+            Lounge outer = place("outer-" + name);
             session.calls(op, List.of(outer), relays, List.of(booth()), couriers); // those leave no frame
-            var waiter = Weft.start(() ->
-                    canMove ? outer.holdWhileAwaiting(couriers, await.booth(), op) : outer.holdDuring(await, relays));
+            var waiter = Weft.start(() -> (!canMove && outer instanceof Booth general)
+                    ? general.holdDuring(await, relays)
+                    : outer.holdWhileAwaiting(couriers, await.booth(), op));
             if (!waiter.join()) {
                 session.record(new Event.WokeSpuriously(op));
             }
@@ -106,7 +109,11 @@ final class Waits {
         return false;
     }
 
-    private Booth booth() {
-        return session.keys.booth("inner-" + name);
+    private Lounge booth() {
+        return place("inner-" + name);
+    }
+
+    private Lounge place(String key) {
+        return isPlain ? session.keys.lounge(key) : session.keys.booth(key);
     }
 }

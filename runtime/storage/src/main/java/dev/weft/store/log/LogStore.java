@@ -42,6 +42,9 @@ public final class LogStore implements Store, Closeable {
     /** A system property, for a disk that the node shares with others. */
     private static final String COLD_LIMIT = "weft.coldMegabytes";
 
+    /** A system property, by which {@code weft check} has nearly every call meet a cold value. */
+    private static final String WARM_LIMIT = "weft.warmKilobytes";
+
     /** In bytes. Tests use small ones, so that a few records fill files and set off compaction. */
     public record Sizes(int minSegment, int maxSegment, int chunk, int congested) {
         public static final Sizes DEFAULT = new Sizes(256 << 10, 16 << 20, 128 << 10, 8 << 20);
@@ -106,6 +109,10 @@ public final class LogStore implements Store, Closeable {
             // The collector needs a quarter of the heap to work in.
             store.limitMemory(offHeapBytes, Runtime.getRuntime().maxMemory() / 4 * 3);
             store.limitColdFiles(Long.getLong(COLD_LIMIT, Long.MAX_VALUE >> 20) << 20);
+            Long warmKilobytes = Long.getLong(WARM_LIMIT);
+            if (warmKilobytes != null) {
+                store.keepWarmAtMost(warmKilobytes << 10);
+            }
             store.resources = () -> {
                 // A thread that is stuck in the disk may yet write, so then the folder stays locked.
                 if (end(writer) && end(janitor) && end(cold)) {

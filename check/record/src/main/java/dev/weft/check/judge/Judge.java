@@ -1,6 +1,5 @@
 package dev.weft.check.judge;
 
-import java.util.Locale;
 import dev.weft.check.record.Event;
 import dev.weft.check.record.Fault;
 import dev.weft.check.record.RecordFile;
@@ -11,6 +10,7 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -146,7 +146,8 @@ public final class Judge {
         verdict.summarise("%d threads failed; returned: %s".formatted(failed, returned));
         excuses.finish();
         if (failedInUndoings > 0) {
-            verdict.summarise(String.format(Locale.ROOT, "%,11d failed in a cell where a transaction was undone", failedInUndoings));
+            verdict.summarise(String.format(
+                    Locale.ROOT, "%,11d failed in a cell where a transaction was undone", failedInUndoings));
         }
     }
 }

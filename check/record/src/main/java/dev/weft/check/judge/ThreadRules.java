@@ -116,7 +116,15 @@ final class ThreadRules {
         Optional<Event.Interrupted> sent = op.find(Event.Interrupted.class);
         int calls = sent.map(last -> last.repeat() ? 2 : 1)
                 .orElse(op.failedInterrupters().size());
-        verdict.check(Rule.P4, raised.count() > 0, () -> "the interrupt was lost in " + touches.describe(op));
+        if (raised.count() == 0
+                && sent.filter(last -> last.sentAt() > raised.raisedAt()).isPresent()) {
+            verdict.violated(
+                    Finding.Kind.UNEXPLAINED,
+                    Rule.P4,
+                    () -> "the interrupter began only after the head had given up in " + touches.describe(op));
+        } else {
+            verdict.check(Rule.P4, raised.count() > 0, () -> "the interrupt was lost in " + touches.describe(op));
+        }
         verdict.check(
                 Rule.P3,
                 raised.count() <= calls,

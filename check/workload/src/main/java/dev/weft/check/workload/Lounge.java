@@ -64,7 +64,7 @@ public class Lounge {
                 until = System.nanoTime() + Cancels.LINGER_MILLIS * 1_000_000L;
             }
         }
-        return new Cancels.Report(raises, Errand.extend(nodes), arrived, raised);
+        return new Cancels.Report(raises, Errand.extend(nodes), arrived, raises > 0 ? raised : Moment.now());
     }
 
     synchronized void enterAndLeave() {}

@@ -26,6 +26,11 @@ public record Load(Path folder, Clock clock, long seed, int lane, int client, do
         return lane % 100 == 1;
     }
 
+    /** A part's clients are first started in the order of their lanes, before any fault. */
+    public boolean isFirstStart() {
+        return client % 1_000 == lane % 100;
+    }
+
     public static Load parse(String[] args) {
         return new Load(
                 Path.of(args[0]),

@@ -1,6 +1,7 @@
 package dev.weft.check.workload;
 
 import dev.weft.Action;
+import dev.weft.LogicalThread;
 import dev.weft.Weft;
 import dev.weft.check.record.Event;
 import dev.weft.check.record.Ids;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * monitor on before the commit is saved. Some are declined there, and some have an ID, by which they are repeated.
  */
 final class Bookings {
+    private static final int WARM_UPS = 12;
+
     private final Session session;
     private final Route route;
     private final boolean declines;
@@ -40,6 +44,26 @@ final class Bookings {
         declines = random.nextInt(8) == 0;
         isChain = random.nextInt(4) > 0;
         id = random.nextInt(3) == 0 ? session.keys.key(op) : null;
+    }
+
+    /** Has every node load the classes of transactions, patches and undoings. It writes to cells that nobody judges. */
+    static void warmUp(long seed) throws InterruptedException {
+        List<LogicalThread<?>> threads = new ArrayList<>();
+        for (int i = 0; i < 2 * WARM_UPS; i++) {
+            int large = i / 2 * Keys.LARGE_ONE_IN + 2;
+            List<Route.Stop> stops = IntStream.of(large - 2, large - 1, large)
+                    .mapToObj(cell -> new Route.Stop(cell, 1, true, Integer.MAX_VALUE))
+                    .toList();
+            var body = body(new Route(1, new Keys(~seed), stops, false, 0), i % 2 == 1, true, false);
+            threads.add(Weft.start(() -> Weft.atomically(body)));
+        }
+        for (LogicalThread<?> thread : threads) {
+            try {
+                thread.join();
+            } catch (ExecutionException _) {
+                // It was declined, or an existing cluster has had a fault.
+            }
+        }
     }
 
     static void run(Session session, RandomGenerator random) {

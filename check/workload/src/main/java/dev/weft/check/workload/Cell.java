@@ -3,9 +3,7 @@ package dev.weft.check.workload;
 import dev.weft.Shared;
 import dev.weft.Weft;
 import dev.weft.check.record.Ids;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * A counter that remembers how it got its value. Its journal keeps each write until some client has it on record, so
@@ -41,7 +39,7 @@ public class Cell {
             boolean isWhole) {}
 
     /** What the rest of a plan brings back, with the last write that it released, and how many {@link Courier}s it has come back through. */
-    record Trip(List<View> views, long released, boolean sawOwnWrite, int couriers) {
+    record Trip(View[] views, long released, boolean sawOwnWrite, int couriers) {
         Trip carried() {
             return new Trip(views, released, sawOwnWrite, couriers + 1);
         }
@@ -65,14 +63,14 @@ public class Cell {
             }
             if (stop.held()) {
                 Trip rest = onward(route, step, seen, released);
-                rest.views().add(stop.writes() ? close(stop, saw, rest.released()) : view(stop, false));
+                rest.views()[step] = stop.writes() ? close(stop, saw, rest.released()) : view(stop, false);
                 return new Trip(
                         rest.views(), stop.writes() ? write : rest.released(), rest.sawOwnWrite(), rest.couriers());
             }
             view = stop.writes() ? close(stop, saw, released) : view(stop, false);
         }
         Trip rest = onward(route, step, seen, stop.writes() ? write : released);
-        rest.views().add(view);
+        rest.views()[step] = view;
         return rest;
     }
 
@@ -84,7 +82,10 @@ public class Cell {
                     : route.courier(step + 1, more).carry(route, step + 1, more, saw, released);
         }
         return new Trip(
-                new ArrayList<>(), released, !route.callsBack() || route.cell(0).isHeldBy(route.op()), 0);
+                new View[step + 1],
+                released,
+                !route.callsBack() || route.cell(0).isHeldBy(route.op()),
+                0);
     }
 
     /** Writes the cells from this step to the last one given, in a transaction. Returns that one's version. */

@@ -32,7 +32,11 @@ public final class Client {
     }
 
     public static void main(String[] args) throws IOException, InterruptedException {
-        try (Session session = new Session(Load.parse(args))) {
+        Load load = Load.parse(args);
+        if (load.isFirstStart()) {
+            Bookings.warmUp(load.seed());
+        }
+        try (Session session = new Session(load)) {
             new Client(session).run();
         }
         System.exit(0);

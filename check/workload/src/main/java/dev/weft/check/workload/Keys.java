@@ -13,6 +13,7 @@ record Keys(long seed) {
     static final int BLOCK_CELLS = 24;
 
     static final int CELLS = TIERS * CELLS_PER_TIER + BLOCK_CELLS;
+    static final int LARGE_ONE_IN = 40;
     static final int RELAYS = 256;
     static final int ACCOUNTS = 24;
 
@@ -26,7 +27,7 @@ record Keys(long seed) {
 
     /** A tier's hot cells are a small plain one, a large one, and the two sorts of general ones. */
     static boolean isLarge(int cell) {
-        return cell % 40 == 2;
+        return cell % LARGE_ONE_IN == 2;
     }
 
     Relay relay(Object name) {

@@ -30,7 +30,9 @@ final class Plans {
             if (trip.couriers() != route.couriers() * (length - 1)) {
                 throw new IllegalStateException(trip.couriers() + " couriers have counted themselves in " + route);
             }
-            trip.views().forEach(view -> session.record(op, view));
+            for (Cell.View view : trip.views()) {
+                session.record(op, view);
+            }
             if (route.callsBack()) {
                 session.record(new Event.Reentered(op, trip.sawOwnWrite(), 0));
             }

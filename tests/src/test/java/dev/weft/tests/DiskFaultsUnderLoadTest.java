@@ -20,12 +20,6 @@ class DiskFaultsUnderLoadTest {
 
     @Test
     @Tag("long")
-    void statesOnDiskMeetDamageAndPowerCuts() throws InterruptedException {
-        UnderLoad.survives("corrupt-disk,empty-disk,old-disk,power-cut", 7, "--victims node,leader --cold 3", "P9", "P10");
-    }
-
-    @Test
-    @Tag("long")
     void lostRecordsThatOtherWritesFollowed() throws InterruptedException {
         UnderLoad.survives("lost-tail", 4, "--victims node", "P6", "P7", "P10");
     }

@@ -57,6 +57,7 @@ class ExistingClusterCheckTest {
                 "--seconds=10",
                 "--clients=2",
                 "--rate=50",
-                "--live=50");
+                "--live=50",
+                "--no-plain");
     }
 }

@@ -19,7 +19,7 @@ final class UnderLoad {
 
     /** Any run tries these. */
     private static final List<String> ALWAYS = List.of(
-            "P1", "P2", "P3", "P4", "P5", "P8", "TOLD", "CAUSE", "WITHIN", "FORK", "TRYLOCK", "FEED", "HOTKEY", "PATCH", "PROGRESS");
+            "P1", "P2", "P3", "P4", "P5", "P8", "TOLD", "CAUSE", "WITHIN", "FORK", "TRYLOCK", "FEED", "PROGRESS");
 
     /** The open bug {@code late-interrupts} can break these, on a node that is cold or has just lost a peer. */
     private static final List<String> LATE_INTERRUPTS = List.of("RESUMED", "LIMITS");
@@ -37,12 +37,34 @@ final class UnderLoad {
      */
     static void survives(String kinds, int faults, String options, String... tried) throws InterruptedException {
         String victims = options.contains("--victims") ? "" : " --victims node,client,leader,follower";
-        String output =
-                check(kinds, LIGHT + victims + " --faults " + kinds + " --min-faults " + faults + " " + options, tried);
+        String output = check(
+                kinds,
+                LIGHT + " --no-plain" + victims + " --faults " + kinds + " --min-faults " + faults + " " + options,
+                tried);
         for (String kind : kinds.split(",", -1)) {
             assertThat(output).contains(": " + kind + " ");
         }
         reportKnownBugs(output);
+    }
+
+    /**
+     * The same with plain, large and cold states too. Cold nodes take more than a lane of cores for all that, so this judges only
+     * that nothing is lost or wrong, and that everything ends.
+     */
+    static void losesNothing(String name, String options) throws InterruptedException {
+        Path out = TestCluster.APP.resolveSibling("checks").resolve(name);
+        Folders.delete(out);
+        String all = "--seed 1 --nodes 4 --cold 2 --clients 2 --rate 60 --live 50 --seconds 0 " + options;
+        try (Command check = Command.weft(Stream.concat(Stream.of("check", "--out", out), Stream.of(all.split(" ")))
+                .toArray())) {
+            check.awaitExit(Duration.ofHours(1));
+            assertThat(check.output())
+                    .containsPattern("(?m)^lost or wrong: +nothing$")
+                    .containsPattern("(?m)^HOTKEY +ok ")
+                    .containsPattern("(?m)^PATCH +ok ")
+                    .doesNotContain("was cut short", "never ended");
+        }
+        Folders.delete(out);
     }
 
     static String check(String name, String options, String... tried) throws InterruptedException {

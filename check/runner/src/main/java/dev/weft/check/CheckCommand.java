@@ -83,6 +83,12 @@ public final class CheckCommand implements Callable<Integer> {
     double hot = 0.1;
 
     @Option(
+            names = "--no-plain",
+            description =
+                    "Leaves out the plain and the large objects, and their transactions. Cold nodes then have less code to compile.")
+    boolean noPlain;
+
+    @Option(
             names = "--faults",
             split = ",",
             paramLabel = "KIND",
@@ -141,9 +147,12 @@ public final class CheckCommand implements Callable<Integer> {
         }
         Path folder = out == null ? Files.createTempDirectory("weft-check-") : newFolder(out);
         Files.writeString(folder.resolve(JudgeCommand.SEED_FILE), seed + "\n");
+        if (noPlain) {
+            Files.createFile(folder.resolve(JudgeCommand.NO_PLAIN_FILE));
+        }
         System.err.println("seed " + seed + ", recording in " + folder);
-        Workload workload =
-                new Workload(folder, Clock.fromWallClock(), seed, part == null ? 0 : part, clients, rate, live, hot);
+        Workload workload = new Workload(
+                folder, Clock.fromWallClock(), seed, part == null ? 0 : part, clients, rate, live, hot, !noPlain);
         if (dir != null) {
             loadExisting(dir, workload);
             return part == null ? conclude(folder, JudgeCommand.CLOCK_ERROR, Optional.empty()) : 0;

@@ -27,6 +27,10 @@ import picocli.CommandLine.Parameters;
 @Command(name = "judge", description = "Judges the records and every faults.txt under a folder.")
 final class JudgeCommand implements Callable<Integer> {
     static final String SEED_FILE = "seed.txt";
+
+    /** An empty file, which tells the sweep of which class the cells are. */
+    static final String NO_PLAIN_FILE = "no-plain";
+
     static final Duration CLOCK_ERROR = Duration.ofMillis(100);
 
     @Parameters(paramLabel = "FOLDER", description = "Holds the --out folder of each part.")
@@ -89,7 +93,12 @@ final class JudgeCommand implements Callable<Integer> {
         try (Stream<Path> files = Files.walk(folder)) {
             replicas = files.filter(Load::isReplica).toList();
         }
-        Workload workload = new Workload(Files.createDirectory(own), Clock.fromWallClock(), seed, 0, 1, 0, 0, 0);
+        boolean hasPlain;
+        try (Stream<Path> files = Files.walk(folder)) {
+            hasPlain = files.noneMatch(file -> file.endsWith(NO_PLAIN_FILE));
+        }
+        Workload workload =
+                new Workload(Files.createDirectory(own), Clock.fromWallClock(), seed, 0, 1, 0, 0, 0, hasPlain);
         for (Path replica : replicas) {
             Files.copy(replica, own.resolve(replica.getFileName()), StandardCopyOption.REPLACE_EXISTING);
         }

@@ -12,8 +12,18 @@ import java.util.stream.Stream;
  * @param rate plans a second; the other operations are in proportion
  * @param waiters long-lived waiting threads
  * @param hot the share of visits that go to a few hot cells
+ * @param hasPlain whether it has plain cells, lounges and bookings
  */
-public record Load(Path folder, Clock clock, long seed, int lane, int client, double rate, int waiters, double hot) {
+public record Load(
+        Path folder,
+        Clock clock,
+        long seed,
+        int lane,
+        int client,
+        double rate,
+        int waiters,
+        double hot,
+        boolean hasPlain) {
     /** Ends the name of a file in which the reader of a feed keeps its states and its cursor. */
     public static final String REPLICA_SUFFIX = ".replica";
 
@@ -40,11 +50,12 @@ public record Load(Path folder, Clock clock, long seed, int lane, int client, do
                 Integer.parseInt(args[4]),
                 Double.parseDouble(args[5]),
                 Integer.parseInt(args[6]),
-                Double.parseDouble(args[7]));
+                Double.parseDouble(args[7]),
+                Boolean.parseBoolean(args[8]));
     }
 
     public String[] toArgs() {
-        return Stream.of(folder, clock.offsetMicros(), seed, lane, client, rate, waiters, hot)
+        return Stream.of(folder, clock.offsetMicros(), seed, lane, client, rate, waiters, hot, hasPlain)
                 .map(String::valueOf)
                 .toArray(String[]::new);
     }

@@ -12,7 +12,15 @@ import java.nio.file.Path;
  * @param part tells apart the commands that load one cluster together
  */
 public record Workload(
-        Path folder, Clock clock, long seed, int part, int clients, double rate, int waiters, double hot) {
+        Path folder,
+        Clock clock,
+        long seed,
+        int part,
+        int clients,
+        double rate,
+        int waiters,
+        double hot,
+        boolean hasPlain) {
     public static final int MAX_CLIENTS = 100;
     /** Client numbers for each part: every start of a client takes one. */
     static final int NUMBERS_PER_PART = 1_000;
@@ -24,6 +32,7 @@ public record Workload(
     }
 
     Load load(int lane, int number) {
-        return new Load(folder, clock, seed, lane, number, rate / clients, Math.ceilDiv(waiters, clients), hot);
+        return new Load(
+                folder, clock, seed, lane, number, rate / clients, Math.ceilDiv(waiters, clients), hot, hasPlain);
     }
 }

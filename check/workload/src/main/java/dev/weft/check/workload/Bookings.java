@@ -54,7 +54,7 @@ final class Bookings {
             List<Route.Stop> stops = IntStream.of(large - 2, large - 1, large)
                     .mapToObj(cell -> new Route.Stop(cell, 1, true, Integer.MAX_VALUE))
                     .toList();
-            var body = body(new Route(1, new Keys(~seed), stops, false, 0), i % 2 == 1, true, false);
+            var body = body(new Route(1, new Keys(~seed, true), stops, false, 0), i % 2 == 1, true, false);
             threads.add(Weft.start(() -> Weft.atomically(body)));
         }
         for (LogicalThread<?> thread : threads) {

@@ -172,7 +172,7 @@ final class Cancels {
                 : random.nextInt(10) == 0 ? Posture.SPIN : random.nextBoolean() ? Posture.SLEEP : Posture.WAIT;
         delayMillis = random.nextInt(posture == Posture.SPIN ? 20 : random.nextInt(4) == 0 ? 3 : 2_000);
         hops = random.nextInt(1, 6);
-        isPlain = posture == Posture.WAIT && random.nextBoolean();
+        isPlain = session.load.hasPlain() && posture == Posture.WAIT && random.nextBoolean();
         op = session.begin(Event.Kind.CANCEL, "");
     }
 
@@ -190,6 +190,9 @@ final class Cancels {
                     Thread.currentThread().interrupt();
                 }
                 new Linger(posture, relay).via(List.of(relay), List.of());
+                if (!session.load.hasPlain()) {
+                    return;
+                }
                 Thread.currentThread().interrupt();
                 session.keys
                         .courier(number)

@@ -33,7 +33,7 @@ public final class Client {
 
     public static void main(String[] args) throws IOException, InterruptedException {
         Load load = Load.parse(args);
-        if (load.isFirstStart()) {
+        if (load.hasPlain() && load.isFirstStart()) {
             Bookings.warmUp(load.seed());
         }
         try (Session session = new Session(load)) {
@@ -51,7 +51,9 @@ public final class Client {
         arrivals(Math.clamp(load.rate() / 40, 4, 25), Limits::run);
         arrivals(Math.clamp(load.rate() / 20, 10, 50), Client::probe);
         arrivals(Math.clamp(load.rate() / 20, 5, 50), Submissions::run);
-        arrivals(Math.clamp(load.rate() / 10, 5, 50), Bookings::run);
+        if (load.hasPlain()) {
+            arrivals(Math.clamp(load.rate() / 10, 5, 50), Bookings::run);
+        }
         for (int i = 0; i < load.waiters(); i++) {
             String name = load.lane() + "-" + i;
             repeat(random -> Waits.run(session, random, name));
@@ -63,7 +65,7 @@ public final class Client {
         for (int i = 0; i < TELLERS; i++) {
             repeat(new Teller(session, i)::work);
         }
-        for (String followed : load.readsFeeds() ? Readers.CLASSES : List.<String>of()) {
+        for (String followed : load.readsFeeds() ? Readers.classes(load) : List.<String>of()) {
             SplittableRandom random = seeds.split();
             session.spawn(() -> Readers.follow(session, random, followed));
         }

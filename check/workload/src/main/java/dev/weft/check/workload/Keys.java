@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** The objects of one check. Their keys start with its seed, so checks with other seeds can use the same cluster. */
-record Keys(long seed) {
+record Keys(long seed, boolean hasPlain) {
     static final int TIERS = 8;
     static final int CELLS_PER_TIER = 1_000;
     static final int HOT_CELLS_PER_TIER = 4;
@@ -21,13 +21,13 @@ record Keys(long seed) {
         if (isLarge(number)) {
             return Weft.get(LargeCell.class, key(number));
         }
-        boolean isGeneral = number % 8 == 1 || number % 8 == 3;
+        boolean isGeneral = !hasPlain || number % 8 == 1 || number % 8 == 3;
         return isGeneral ? Weft.get(GeneralCell.class, key(number)) : Weft.get(Cell.class, key(number));
     }
 
     /** A tier's hot cells are a small plain one, a large one, and the two sorts of general ones. */
-    static boolean isLarge(int cell) {
-        return cell % LARGE_ONE_IN == 2;
+    boolean isLarge(int cell) {
+        return hasPlain && cell % LARGE_ONE_IN == 2;
     }
 
     Relay relay(Object name) {

@@ -12,8 +12,6 @@ import java.util.stream.Stream;
 
 /** Follows classes by feeds while the faults come, and at the end compares what each reader has with a scan. No fault may fail a reader. */
 final class Readers {
-    static final List<String> CLASSES = List.of("Cell", "GeneralCell", "LargeCell", "Account", "Logbook");
-
     /** A feed makes calls only while it is polled, so this keeps a reader a small part of the load. */
     private static final Duration PAUSE = Duration.ofMillis(200);
 
@@ -21,6 +19,12 @@ final class Readers {
     private static final Duration CATCH_UP = Duration.ofSeconds(15);
 
     private Readers() {}
+
+    static List<String> classes(Load load) {
+        return load.hasPlain()
+                ? List.of("GeneralCell", "Account", "Logbook", "Cell", "LargeCell")
+                : List.of("GeneralCell", "Account", "Logbook");
+    }
 
     /** A client that has been started again mostly goes on from its file, and otherwise begins anew. */
     static void follow(Session session, RandomGenerator random, String className) {

@@ -39,7 +39,7 @@ final class Session implements AutoCloseable {
 
     Session(Load load) throws IOException {
         this.load = load;
-        keys = new Keys(load.seed());
+        keys = new Keys(load.seed(), load.hasPlain());
         recorder = new Recorder(load.record(), Weft.nodeName(), event -> {
             if (event instanceof Event.Saw saw) {
                 long last = saw.first() + saw.journal().length / Event.Saw.ENTRY - 1;
@@ -58,7 +58,7 @@ final class Session implements AutoCloseable {
 
     void record(long op, Cell.View view) {
         record(new Event.Saw(op, view.cell(), view.version(), view.write(), view.own(), view.first(), view.journal()));
-        if (Keys.isLarge(view.cell())) {
+        if (keys.isLarge(view.cell())) {
             record(new Event.Hashed(op, view.cell(), view.isWhole()));
         }
         if (view.clash() != 0) {

@@ -22,6 +22,10 @@ final class Waits {
     private final String name;
     private final long op;
     private final boolean isPlain;
+
+    /** Whether a drain must be able to move all its frames. */
+    private final boolean canMove;
+
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
 
     private record Await(List<Courier> couriers, Lounge booth, long op) implements Errand<Boolean> {
@@ -37,8 +41,9 @@ final class Waits {
         this.session = session;
         this.random = random;
         this.name = name;
-        isPlain = random.nextInt(3) == 0;
-        op = session.begin(Event.Kind.WAIT, name);
+        isPlain = session.load.hasPlain() && random.nextInt(3) == 0;
+        canMove = isPlain || random.nextInt(3) == 0;
+        op = session.begin(Event.Kind.WAIT, canMove ? "movable " + name : name);
     }
 
     /** No two run at once with the same name, so that no other notification can hide a lost one. */
@@ -50,7 +55,6 @@ final class Waits {
         RandomGenerator routes = new SplittableRandom(random.nextLong());
         Session.Helper answerer = session.help(this::answerLater);
         Event.Ended end = session.attempt(op, () -> {
-            boolean canMove = isPlain || routes.nextInt(3) == 0;
             List<Relay> relays = session.keys.someRelays(canMove ? 0 : routes.nextInt(3), routes);
             List<Courier> couriers = routes.ints(Math.max(0, routes.nextInt(-3, 3)), 0, Keys.RELAYS)
                     .mapToObj(session.keys::courier)

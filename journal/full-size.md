@@ -269,6 +269,29 @@ The questions, which need machines whose hosts really withhold their cores:
 2. Do the same machines carry 11,550 plans a second with no growing backlog?
 3. Does `weft roll` take 100 machines through a restart under the peak in 10 minutes, with no failed plan?
 
+### The first run: the latency holds, but plans fail with no fault
+
+The build was 109e6ff6. This set of machines was the noisiest yet. The floor with `overlap` had a p50 of 82 ms (73 to 110), a p99 of 463 (361 to 762) and a p99.9 of 677 (545 to 1,340).
+Rows are medians of the eight clients' 5 s samples. Every counter was right, and no running node was evicted.
+
+| seconds | | plans a second | typical, ms | slowest 1% |
+| --- | --- | --- | --- | --- |
+| 0 to 60 | no fault; 2,000,000 objects | 7,670 | 101 | 507 |
+| 65 to 75 | five machines have been starved since second 60 | 7,780 | 120 | 1,119 |
+| 75 to 120 | they still are | 7,720 | 89 | 395 |
+| 170 to 185 | a machine falls silent | 7,680 | 102 | 1,989 |
+| all 210 | as `bench-sum` gives them; p99.9 was 2,263 | 7,695 | 98 | 889 |
+| -45 to 15 | 11,550 are offered, on 420,000 new objects | 11,340 | 143 | 5,157 |
+| 15 to 60 | the same | 11,600 | 127 | 519 |
+| 240 to 480 | a roll, at 7,700 | 7,710 | 106 | 768 |
+
+A plan took 12.9 ms of the machines' CPU and 39 packets, and the floor's 10.0 and 46. One client's host withheld half of its cores, and that client alone had a p99 of 2,146 and most late interrupts. The other seven had 490 to 531.
+
+**Plans failed with no fault in all three loads:** 63 while a slow node handed over, 3,343 on the way up to 11,550, and about 7,400 before the roll began. The roll itself failed about 480.
+It took 54 machines in 258 s. A first try was spoilt by its command, which missed the restarts of seven machines while the tool spent 38 s on beginning its first drains.
+
+These machines cannot run commands for each other. So each restarted itself once `weft drain` had said that it was empty, and the roll's command only waited for that.
+
 ## 4,000 stub members on machines of their own
 
 The question, which one machine cannot answer as the stubs fill its cores: are the loops of three controllers with 4 cores each under 50% busy with 4,000 members, and do they recover from the loss of every lease in 60 s?

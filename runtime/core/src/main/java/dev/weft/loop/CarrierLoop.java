@@ -169,7 +169,9 @@ public final class CarrierLoop implements Loop, AutoCloseable {
     public void sendUrgent(Runnable flush) {
         rhythm.expectUrgent(heldNanos());
         urgentFlushes.add(flush);
-        scheduler.glanceNow();
+        if (rhythm.hasTimeToSpare()) {
+            scheduler.glanceNow();
+        }
         wake();
     }
 
@@ -339,18 +341,18 @@ public final class CarrierLoop implements Loop, AutoCloseable {
 
     /**
      * Comes between two threads of a round, while threads that others queue behind come and go. It sends off those that have left, and takes in
-     * those that have come. So their hops wait for no batch, and the other threads keep theirs.
+     * those that have come. So their hops wait for only a part of a batch.
      */
     private void glance() {
         poller.own();
         try {
-            if (scheduler.takeGlanceAsked()) {
-                try (var _ = lock()) {
+            try (var _ = lock()) {
+                if (!urgentFlushes.isEmpty()) {
                     runUrgentFlushes();
                     collectOutputs();
                 }
-                writeOutputs();
             }
+            writeOutputs();
             if (!failed.get()) {
                 rhythm.glance();
             }

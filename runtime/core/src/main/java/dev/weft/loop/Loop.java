@@ -82,8 +82,8 @@ public interface Loop {
     }
 
     /**
-     * The caller, who holds the lock, has sent off a thread that others queue behind. The task runs under the lock before the next ready thread,
-     * and what it sends is written at once. The loop then stays alert for more such threads.
+     * The caller, who holds the lock, has sent off a thread that others queue behind. The task runs under the lock, and what it sends is
+     * written, as far ahead of the batch's end as the load allows. The loop then stays alert for more such threads.
      */
     default void sendUrgent(Runnable flush) {
         atBatchEnd(flush);

@@ -21,8 +21,16 @@ final class Rhythm {
     /** While threads queue for a lock, each wake-up of its holder is time for all of them. */
     private static final long ALERT_NANOS = 10_000_000;
 
-    /** Meanwhile a round reads the sockets this often. */
+    /** Meanwhile a round stops for a glance this often. */
     private static final long GLANCE_NANOS = 50_000;
+
+    /** But only about this often in a batch. Batches grow with the load, so glances cannot take the CPU that a backlog needs. */
+    private static final int GLANCES_PER_BATCH = 2;
+
+    /** While batches are shorter than this, each urgent thread gets a write of its own. */
+    private static final long SHORT_BATCH_NANOS = 300_000;
+
+    private static final int BATCHES_IN_MEAN = 8;
 
     private static final long NEVER_NANOS = Long.MAX_VALUE / 4;
 
@@ -44,6 +52,9 @@ final class Rhythm {
 
     private long lookedNanos;
 
+    /** It only steers. */
+    private long meanBatchNanos;
+
     /** {@code isIdle} says that nothing but the sockets can have work for the loop. */
     Rhythm(Poller poller, Scheduler scheduler, BooleanSupplier isIdle) {
         this.poller = poller;
@@ -56,6 +67,10 @@ final class Rhythm {
         alertUntil = now + ALERT_NANOS;
     }
 
+    boolean hasTimeToSpare() {
+        return meanBatchNanos < SHORT_BATCH_NANOS;
+    }
+
     /** Serves the sockets in the middle of a round, unless a thread that others queue behind is ready already. */
     void glance() {
         if (!scheduler.hasUrgent()) {
@@ -66,7 +81,8 @@ final class Rhythm {
 
     private void looked(long now) {
         lookedNanos = now;
-        scheduler.glanceAt(now + (now - alertUntil < 0 ? GLANCE_NANOS : NEVER_NANOS));
+        long apart = Math.max(GLANCE_NANOS, meanBatchNanos / GLANCES_PER_BATCH);
+        scheduler.glanceAt(now + (now - alertUntil < 0 ? apart : NEVER_NANOS));
     }
 
     void setBound(boolean isBound) {
@@ -89,6 +105,7 @@ final class Rhythm {
         dialogue.batchEnded(waitedNanos, sockets, stretches);
         long gap = pacer.gapNanos(batchStart, stretches, scheduler.leaderOs());
         long now = System.nanoTime();
+        meanBatchNanos += (Math.min(now - batchStart, LONGEST_BATCH_NANOS) - meanBatchNanos) / BATCHES_IN_MEAN;
         sockets = 0;
         if (batchStart - alertUntil < 0) {
             // A contended lock would be held the longer for a gap.

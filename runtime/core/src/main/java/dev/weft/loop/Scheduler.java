@@ -248,15 +248,6 @@ final class Scheduler {
         isGlanceAsked = true;
     }
 
-    /** Whether {@link #glanceNow} has been called since this last was. */
-    boolean takeGlanceAsked() {
-        if (!isGlanceAsked) {
-            return false;
-        }
-        isGlanceAsked = false;
-        return true;
-    }
-
     /** Or after the first thread that ends later than that. Only the leader calls this. */
     void glanceAt(long nanos) {
         glanceNanos = nanos;
@@ -438,6 +429,7 @@ final class Scheduler {
             }
             now = account(carrier.sinceNanos());
             if (isGlanceDue(now)) {
+                isGlanceAsked = false;
                 glance.run();
                 now = System.nanoTime();
             }

@@ -39,9 +39,6 @@ public abstract sealed class Monitor permits ResidentHold {
     /** So a thread waits for at most three times as many holds as it would in the order of arrival. */
     private static final byte MOST_LET_AHEAD = 2;
 
-    /** Nobody can tell a holder that a queue has formed behind it. So after a queue, this many that find the monitor free are urgent too. */
-    private static final byte HOLDS_IN_DEMAND = 4;
-
     /** So joining a queue costs no more when that is long. */
     private static final int MOST_SEARCHED = 32;
 
@@ -56,9 +53,6 @@ public abstract sealed class Monitor permits ResidentHold {
 
     /** Some holder has had to queue since the object came into the heap. */
     private boolean wasContended;
-
-    /** For how many more holds that begin with no queue the monitor counts as in demand. */
-    private byte demand;
 
     /** The monitor that the holder took on this member before this one. Only {@link SegmentMonitors} writes it. */
     @Nullable
@@ -95,11 +89,6 @@ public abstract sealed class Monitor permits ResidentHold {
 
     /** The monitor must be free. */
     public final void beginHold(ThreadSegment segment) {
-        if (demand > 0 && segment.place == Place.NONE) {
-            demand--;
-            holderWeight = 1;
-            segment.contended++;
-        }
         holder = segment;
         holderNotified = segment.place == Place.NOTIFIED;
         segment.addHeld(resident());
@@ -138,7 +127,6 @@ public abstract sealed class Monitor permits ResidentHold {
         if (queueLength > 1 || (contends && wasContended)) {
             holderWeight = (byte) Math.min(queueLength, Byte.MAX_VALUE);
             next.contended += holderWeight;
-            demand = contends ? HOLDS_IN_DEMAND : demand;
         }
         wasContended |= contends;
     }

@@ -106,25 +106,6 @@ class ResidentObjectTest {
         assertThat(first.isUrgent()).as("it only followed its notifier").isFalse();
     }
 
-    @Test
-    void afterAQueueTheNextFewThatFindTheMonitorFreeAreUrgent() {
-        resident.beginHold(first);
-        resident.putInLine(second, Place.QUEUED);
-        resident.putInLine(third, Place.QUEUED);
-        resident.beginHold(Objects.requireNonNull(resident.endHold(first)));
-        resident.beginHold(Objects.requireNonNull(resident.endHold(second)));
-        resident.endHold(third);
-
-        List<Boolean> urgent = new ArrayList<>();
-        for (int i = 0; i < 6; i++) {
-            resident.beginHold(first);
-            urgent.add(first.isUrgent());
-            resident.endHold(first);
-            assertThat(first.isUrgent()).isFalse();
-        }
-        assertThat(urgent).containsExactly(true, true, true, true, false, false);
-    }
-
     /** A thread that has got another monitor, and left that many in its queue. All take numbers from its own on. */
     private ThreadSegment holdingUp(int number, int others) {
         ResidentObject other = object("other-" + number);

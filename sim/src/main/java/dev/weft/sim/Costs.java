@@ -1,5 +1,8 @@
 package dev.weft.sim;
 
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.function.Consumer;
+import dev.weft.sim.world.SimProcess;
 import dev.weft.membership.View;
 import dev.weft.model.Ref;
 import dev.weft.placement.Entry;
@@ -23,13 +26,21 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
-/** Measures what a cluster of some size sends while every shard is written: with no fault, when a machine loses power, and when it returns. */
+/**
+ * Measures what a cluster of some size sends while every shard is written: with no fault, when a machine loses power, when it returns,
+ * and when another loses power while one machine in twenty is slow.
+ */
 final class Costs {
     private static final long REST_NANOS = 5 * Timeline.SECOND;
     private static final long WRITE_NANOS = 400 * Timeline.MILLI;
     private static final Ref WRITTEN = Ref.of("Cost", "written");
     private static final long LOOK_NANOS = 100 * Timeline.MILLI;
     private static final long LIMIT_NANOS = 300 * Timeline.SECOND;
+
+    private static final int MACHINES_PER_SLOW = 20;
+
+    /** A slow machine stands still for this long, and then runs for as long. */
+    private static final long STUTTER_NANOS = 300 * Timeline.MILLI;
 
     /** What processes sent and received. */
     record Cost(double medianNode, double busiestNode, double controller) {
@@ -59,7 +70,7 @@ final class Costs {
         public String toString() {
             return String.format(
                     Locale.ROOT,
-                    "%-16s seconds=%.2f epochs=%d%n  frames %s%n  bytes  %s",
+                    "%-18s seconds=%.2f epochs=%d%n  frames %s%n  bytes  %s",
                     name,
                     seconds,
                     epochs,
@@ -72,7 +83,10 @@ final class Costs {
     private final Cluster cluster;
     private final List<Phase> phases = new ArrayList<>();
 
-    private Costs(long seed, int nodes) {
+    private final Consumer<Phase> listener;
+
+    private Costs(long seed, int nodes, Consumer<Phase> listener) {
+        this.listener = listener;
         timeline = new Timeline(seed, null);
         cluster = new Cluster(
                 timeline,
@@ -83,12 +97,17 @@ final class Costs {
 
     /** The first phase is one second with no fault. */
     static List<Phase> measure(long seed, int nodes) {
-        return new Costs(seed, nodes).run();
+        return measure(seed, nodes, _ -> {});
+    }
+
+    /** The listener hears of each phase as it ends. */
+    static List<Phase> measure(long seed, int nodes, Consumer<Phase> listener) {
+        return new Costs(seed, nodes, listener).run();
     }
 
     /** Some seconds in which nothing is written. */
     static Phase measureIdle(long seed, int nodes) {
-        return new Costs(seed, nodes).idle();
+        return new Costs(seed, nodes, _ -> {}).idle();
     }
 
     private Phase idle() {
@@ -104,45 +123,77 @@ final class Costs {
     }
 
     private List<Phase> run() {
-        Machine lost = cluster.machines.reversed().stream()
+        List<Machine> machines = cluster.machines.reversed().stream()
                 .filter(machine -> cluster.nodes.containsAll(machine.hosts))
-                .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("no machine has only nodes; give more nodes"));
+                .toList();
+        if (machines.size() < 3) {
+            throw new IllegalArgumentException("too few machines have only nodes; give more nodes");
+        }
+        Machine lost = machines.getFirst();
         cluster.start();
         await(() -> cluster.whyNotReady() == null);
-        cluster.nodes.forEach(node -> timeline.after(timeline.between(0, WRITE_NANOS), () -> write(node)));
+        cluster.nodes.forEach(node -> timeline.after(timeline.between(0, WRITE_NANOS), () -> write(node, Layout.EMPTY, IntList.of())));
         Phase rest = rest();
-        phases.add(new Phase(
+        add(new Phase(
                 "steady, a second",
                 1,
                 rest.epochs,
                 rest.frames.times(1 / rest.seconds),
                 rest.bytes.times(1 / rest.seconds)));
 
-        int survivors = cluster.members.size() - lost.hosts.size();
-        lost.cutPower();
-        phases.add(phase("until served", () -> view().members().size() == survivors && all(Costs::isServed)));
-        phases.add(phase("until copied", () -> all(entry -> entry.voters().size() == 3 && isSettled(entry))));
-        phases.add(phase("until even", this::isQuiet));
+        add(lose(lost, "until served"));
+        add(phase("until copied", () -> all(entry -> entry.voters().size() == 3 && isSettled(entry))));
+        add(phase("until even", this::isQuiet));
         lost.restorePower();
-        phases.add(phase("return", () -> view().members().size() == cluster.members.size() && isQuiet()));
+        add(phase("return", () -> view().members().size() == cluster.members.size() && isQuiet()));
+
+        int slow = Math.max(1, cluster.machines.size() / MACHINES_PER_SLOW);
+        for (int i = 0; i < slow; i++) {
+            Machine machine = machines.get(2 + i * (machines.size() - 2) / slow);
+            timeline.after(timeline.between(0, 2 * STUTTER_NANOS), () -> stutter(machine));
+        }
+        long relieved = timeline.now() + 2 * REST_NANOS;
+        add(phase("5% turn slow", () -> timeline.now() >= relieved));
+        add(lose(machines.get(1), "served beside them"));
         return phases;
     }
 
-    /** Writes each shard that the node serves, again and again. */
-    private void write(MemberHost node) {
-        timeline.after(WRITE_NANOS, () -> write(node));
+    private void add(Phase phase) {
+        phases.add(phase);
+        listener.accept(phase);
+    }
+
+    private Phase lose(Machine machine, String name) {
+        int survivors = view().members().size() - machine.hosts.size();
+        machine.cutPower();
+        return phase(name, () -> view().members().size() == survivors && all(Costs::isServed));
+    }
+
+    private void stutter(Machine machine) {
+        for (Host host : machine.hosts) {
+            SimProcess process = Objects.requireNonNull(host.process());
+            process.pause();
+            timeline.after(STUTTER_NANOS, process::resume);
+        }
+        timeline.after(2 * STUTTER_NANOS, () -> stutter(machine));
+    }
+
+    /** Writes each shard that the node serves, again and again. It leads those shards in that layout. */
+    private void write(MemberHost node, Layout searched, IntList led) {
         Stack stack = node.stack();
         Shards shards = stack == null ? null : stack.shards;
-        if (stack != null && shards != null) {
-            stack.process.execute(() -> {
-                for (int shard = 0; shard < cluster.shape.shards(); shard++) {
-                    if (shards.serves(shard)) {
-                        shards.writePrivately(shard, WRITTEN, new byte[] {(byte) timeline.now()});
-                    }
-                }
-            });
+        if (stack == null || shards == null) {
+            timeline.after(WRITE_NANOS, () -> write(node, Layout.EMPTY, IntList.of()));
+            return;
         }
+        Layout layout = (Layout) stack.membership.view().shards();
+        IntList own = layout.equals(searched)
+                ? led
+                : layout.shards(entry -> layout.incarnation(entry.primary()) == stack.membership.self());
+        timeline.after(WRITE_NANOS, () -> write(node, layout, own));
+        stack.process.execute(() -> own.intStream()
+                .filter(shards::serves)
+                .forEach(shard -> shards.writePrivately(shard, WRITTEN, new byte[] {(byte) timeline.now()})));
     }
 
     private Phase phase(String name, BooleanSupplier isOver) {

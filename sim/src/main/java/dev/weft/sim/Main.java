@@ -37,7 +37,7 @@ public final class Main implements Callable<Integer> {
     @Option(
             names = "--costs",
             description =
-                    "count frames and bytes under writes, through the loss and return of a machine; needs --nodes")
+                    "count frames, bytes and memory under writes, while machines are lost and slow; needs --nodes")
     private boolean costs;
 
     @Option(
@@ -77,11 +77,14 @@ public final class Main implements Callable<Integer> {
                     new CommandLine(this), "--seeds must be at least 1, and just 1 with --trace; --nodes at least 3");
         }
         if (costs) {
-            if (nodes < 24) {
-                throw new CommandLine.ParameterException(new CommandLine(this), "--costs needs --nodes 24 or more");
+            if (nodes < 32) {
+                throw new CommandLine.ParameterException(new CommandLine(this), "--costs needs --nodes 32 or more");
             }
-            Costs.measure(from, nodes).forEach(out::println);
-            out.flush();
+            Costs.measure(from, nodes, phase -> {
+                out.println(phase);
+                out.println("  heap   KB_a_node=" + liveHeapBytes() / nodes / 1024);
+                out.flush();
+            });
             return 0;
         }
         Scenario chosen = scenario != null ? scenario : nodes == 0 ? Scenario.RANDOM : Scenario.MACHINE_LOSS;
@@ -123,5 +126,11 @@ public final class Main implements Callable<Integer> {
                 + plans + " succeeded="
                 + succeeded + " events=" + events + " simulated_s=" + simulatedMillis / 1000 + " wall_s="
                 + (System.nanoTime() - startNanos) / Timeline.SECOND;
+    }
+
+    /** It includes the simulated disks. */
+    private static long liveHeapBytes() {
+        System.gc();
+        return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
     }
 }

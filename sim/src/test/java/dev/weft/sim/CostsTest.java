@@ -36,5 +36,6 @@ class CostsTest {
                     .isLessThan(1.5 * measure.apply(small.get(1)).medianNode());
         }
         assertThat(large.get(1).seconds()).isLessThan(5);
+        assertThat(large.getLast().seconds()).as("beside slow machines").isLessThan(5);
     }
 }

@@ -1,8 +1,5 @@
 package dev.weft.sim;
 
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.function.Consumer;
-import dev.weft.sim.world.SimProcess;
 import dev.weft.membership.View;
 import dev.weft.model.Ref;
 import dev.weft.placement.Entry;
@@ -15,12 +12,15 @@ import dev.weft.sim.cluster.Stack;
 import dev.weft.sim.load.Workload;
 import dev.weft.sim.world.Host;
 import dev.weft.sim.world.Machine;
+import dev.weft.sim.world.SimProcess;
 import dev.weft.sim.world.Timeline;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -132,7 +132,8 @@ final class Costs {
         Machine lost = machines.getFirst();
         cluster.start();
         await(() -> cluster.whyNotReady() == null);
-        cluster.nodes.forEach(node -> timeline.after(timeline.between(0, WRITE_NANOS), () -> write(node, Layout.EMPTY, IntList.of())));
+        cluster.nodes.forEach(node ->
+                timeline.after(timeline.between(0, WRITE_NANOS), () -> write(node, Layout.EMPTY, IntList.of())));
         Phase rest = rest();
         add(new Phase(
                 "steady, a second",

@@ -23,7 +23,12 @@ final class RatisSettings {
     /** An era's first entry is the whole state: about 4 MB at the largest cluster allowed. */
     static final SizeInBytes LARGEST_ENTRY = SizeInBytes.valueOf("8MB");
 
-    private static final int ENTRIES_PER_SNAPSHOT = 512;
+    private static final int MOST_ENTRIES_PER_SNAPSHOT = 512;
+    private static final int LEAST_ENTRIES_PER_SNAPSHOT = 32;
+
+    /** A controller that starts applies every entry since the last snapshot, and each may look at every shard. This many looks take a few seconds. */
+    private static final int LOOKS_PER_SNAPSHOT = 1 << 20;
+
     private static final TimeDuration NEVER = TimeDuration.valueOf(36_500, TimeUnit.DAYS);
 
     static {
@@ -35,7 +40,7 @@ final class RatisSettings {
 
     private RatisSettings() {}
 
-    static RaftProperties properties(String host, int port, Path folder) {
+    static RaftProperties properties(String host, int port, Path folder, int shards) {
         // Ratis would keep the path as text, and split it at each comma.
         RaftProperties properties = new RaftProperties() {
             @Override
@@ -74,7 +79,9 @@ final class RatisSettings {
         Log.setPurgeUptoSnapshotIndex(properties, true);
         Log.setPurgeGap(properties, 1);
         Snapshot.setAutoTriggerEnabled(properties, true);
-        Snapshot.setAutoTriggerThreshold(properties, ENTRIES_PER_SNAPSHOT);
+        Snapshot.setAutoTriggerThreshold(
+                properties,
+                Math.clamp(LOOKS_PER_SNAPSHOT / shards, LEAST_ENTRIES_PER_SNAPSHOT, MOST_ENTRIES_PER_SNAPSHOT));
         Snapshot.setRetentionFileNum(properties, 2);
         Snapshot.setTriggerWhenStopEnabled(properties, false);
         return properties;

@@ -43,7 +43,7 @@ class LogPortTest {
         RaftPeerId instance = RaftPeerId.valueOf("instance");
         server = RaftServer.newBuilder()
                 .setServerId(instance)
-                .setProperties(RatisSettings.properties(HOST, 0, folder))
+                .setProperties(RatisSettings.properties(HOST, 0, folder, 1))
                 .setParameters(RatisSettings.parameters(credentials, new RequestFilter(instance, () -> false)))
                 .setStateMachine(new BaseStateMachine())
                 .build();

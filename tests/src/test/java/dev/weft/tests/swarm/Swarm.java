@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 
 /**
  * A process of {@link StubNode}s. Its arguments are the cluster's folder, its own host, the number of its first stub, and how many it has. So several
@@ -136,7 +137,9 @@ public final class Swarm {
         Layout layout = (Layout) view.shards();
         int running = stubs.length - silenced.size();
         long leased = Arrays.stream(stubs).filter(stub -> stub.client.leased()).count();
-        int served = layout.shards(entry -> entry.serving() && !entry.closed()).size();
+        long served = IntStream.range(0, layout.count())
+                .filter(shard -> !layout.isRecovering(shard))
+                .count();
         boolean isWell = leased == running
                 && silenced.stream().allMatch(gone -> view.member(gone) == null)
                 && Arrays.stream(stubs).filter(stub -> stub.isServing).count() == running

@@ -70,10 +70,32 @@ class PlacerStormTest {
                     .isZero();
             assertThat(spreadOf(Layout.Load::copies))
                     .as("copies, seed %d", seed)
-                    .isLessThanOrEqualTo(1);
+                    .isLessThanOrEqualTo(machines != 4 || hasMoveThatEvensCopies() ? 1 : 2);
             assertThat(spreadOf(Layout.Load::primaries))
                     .as("primaries, seed %d", seed)
                     .isLessThanOrEqualTo(2);
+        }
+
+        /** The planner moves only backups, one at a time, and never beside another copy. Among four machines that may leave it no way. */
+        private boolean hasMoveThatEvensCopies() {
+            Layout layout = placer.layout();
+            List<Layout.Load> loads = layout.loads();
+            for (int shard = 0; shard < layout.count(); shard++) {
+                Entry entry = layout.entry(shard);
+                for (int from : entry.voters()) {
+                    for (Node to : layout.nodes()) {
+                        boolean isApart = entry.voters()
+                                .intStream()
+                                .noneMatch(other -> other != from && other % machines == to.id() % machines);
+                        if (from != entry.primary()
+                                && isApart
+                                && loads.get(from).copies() - loads.get(to.id()).copies() > 1) {
+                            return true;
+                        }
+                    }
+                }
+            }
+            return false;
         }
 
         /** It hits a node or its whole machine. */

@@ -39,6 +39,11 @@ final class Rehearsal {
     private static final Duration LOOK = Duration.ofMillis(20);
     private static final Duration LIMIT = Duration.ofSeconds(30);
 
+    /** A node that is rolled has its shards back by then, and their code compiled. */
+    private static final Duration AFTER_A_ROLL = Duration.ofMinutes(3);
+
+    private static volatile long notBeforeNanos = System.nanoTime();
+
     private final Loop loop;
     private final MemoryMembers members;
     private final List<ThreadRuntime> runtimes = new ArrayList<>();
@@ -61,6 +66,10 @@ final class Rehearsal {
             var _ = StandIn.class.getDeclaredClasses();
             Thread.ofPlatform().name("weft-rehearsal").daemon().start(Rehearsal::runOnceBusy);
         }
+    }
+
+    static void putOff() {
+        notBeforeNanos = System.nanoTime() + AFTER_A_ROLL.toNanos();
     }
 
     private static void runOnceBusy() {
@@ -93,7 +102,8 @@ final class Rehearsal {
         do {
             before = cpuTime();
             Thread.sleep(BUSY_FOR);
-        } while (cpuTime().minus(before).multipliedBy(BUSY_SHARE).compareTo(BUSY_FOR) < 0);
+        } while (cpuTime().minus(before).multipliedBy(BUSY_SHARE).compareTo(BUSY_FOR) < 0
+                || System.nanoTime() - notBeforeNanos < 0);
     }
 
     private static Duration cpuTime() {

@@ -65,6 +65,11 @@ public final class WarmUp implements AutoCloseable {
         return new WarmUp();
     }
 
+    /** This node has come back from a roll. It is about to get its load while it is cold, and needs its cores for that. */
+    public static void putOffRehearsal() {
+        Rehearsal.putOff();
+    }
+
     /** Waits for the end, or until it is given up. Only then may a member be made. */
     @Override
     public void close() {

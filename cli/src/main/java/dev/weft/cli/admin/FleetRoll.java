@@ -225,7 +225,7 @@ final class FleetRoll {
             Console.say("draining " + machine.name);
         }
         notes.leaves(machine.name, nodes);
-        nodes.forEach(node -> admin.drain(node, Tool.ANSWER_LIMIT));
+        admin.drain(nodes, Tool.ANSWER_LIMIT);
         machine.toTakeBack = nodes;
         machine.emptying = new Emptying(tool, progress, machine.nodes, deadline);
         machine.stage = Stage.DRAINING;
@@ -264,7 +264,7 @@ final class FleetRoll {
 
     /** After another machine's failure no command begins, since it is likely to fail as well. */
     private void keepAsItIs(Machine machine) {
-        machine.toTakeBack.forEach(node -> admin.undrain(node, Tool.ANSWER_LIMIT));
+        admin.undrain(machine.toTakeBack, Tool.ANSWER_LIMIT);
         notes.stays(machine.name);
         machine.stage = Stage.OVER;
     }
@@ -299,7 +299,7 @@ final class FleetRoll {
         }
         Optional<String> unfit = unfitNode(machine, layout);
         if (isFit(machine, unfit.isEmpty() && machine.hasController ? laggingController(machine, true) : unfit)) {
-            machine.toTakeBack.forEach(node -> admin.undrain(node, Tool.ANSWER_LIMIT));
+            admin.undrain(machine.toTakeBack, Tool.ANSWER_LIMIT);
             notes.isBack(machine.name);
             machine.stage = Stage.OVER;
             Console.say(machine.name + " is back, which makes " + notes.done().size() + " of " + machines.size());

@@ -19,8 +19,14 @@ import dev.weft.wire.In;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -87,7 +93,12 @@ public final class Admin implements AutoCloseable {
 
     /** Starts moving all copies off the node. {@link #status} shows how many are left. */
     public void drain(String node, Duration limit) {
-        ask(new Ask(Verb.DRAIN, node, ""), limit);
+        drain(List.of(node), limit);
+    }
+
+    /** The same for several nodes, in the time of one. If it throws, any of them may have begun. */
+    public void drain(List<String> nodes, Duration limit) {
+        askAll(nodes.stream().map(node -> new Ask(Verb.DRAIN, node, "")).toList(), limit);
     }
 
     /** See {@link dev.weft.placement.Placer#prepareStop}. */
@@ -96,7 +107,11 @@ public final class Admin implements AutoCloseable {
     }
 
     public void undrain(String node, Duration limit) {
-        ask(new Ask(Verb.UNDRAIN, node, ""), limit);
+        undrain(List.of(node), limit);
+    }
+
+    public void undrain(List<String> nodes, Duration limit) {
+        askAll(nodes.stream().map(node -> new Ask(Verb.UNDRAIN, node, "")).toList(), limit);
     }
 
     /** Refused unless every controller answers, and every process can speak that level. */
@@ -149,22 +164,44 @@ public final class Admin implements AutoCloseable {
     }
 
     private byte[] ask(Ask ask, Duration limit) {
+        return Objects.requireNonNull(askAll(List.of(ask), limit).get(ask));
+    }
+
+    /** Asks the leader all at once, so that commands share its commits. */
+    private Map<Ask, byte[]> askAll(List<Ask> asks, Duration limit) {
         long deadline = deadline(limit);
-        while (true) {
-            Survey survey = survey(deadline);
+        Map<Ask, byte[]> answers = new HashMap<>();
+        Set<Ask> open = new LinkedHashSet<>(asks);
+        while (!open.isEmpty()) {
+            Survey survey = survey(new Ask(Verb.STATUS_OF_NODES, "", ""), deadline);
             String trouble = String.join("; ", survey.status.whyNotReady());
             if (survey.status.leader() >= 0) {
-                try (Round round = lines.ask(List.of(survey.controller), ask)) {
-                    Reply reply = round.next(Math.min(ATTEMPT, deadline - loop.nanoTime()));
-                    if (reply != null && reply.message() instanceof FromController.Answer answer) {
-                        return answer.body();
-                    } else if (reply != null && reply.message() instanceof FromController.Refuse refusal) {
-                        throw new AdminException(refusal.reason());
-                    }
-                    trouble = "no confirmation came, so it may yet take effect; check the cluster's status";
-                }
+                attempt(survey.controller, open, deadline, answers);
+                open.removeAll(answers.keySet());
+                trouble = "no confirmation came, so it may yet take effect; check the cluster's status";
             }
-            pauseOrFail(deadline, "the controllers did not carry out the request: " + trouble);
+            if (!open.isEmpty()) {
+                pauseOrFail(deadline, "the controllers did not carry out the request: " + trouble);
+            }
+        }
+        return answers;
+    }
+
+    private void attempt(int controller, Set<Ask> asks, long deadline, Map<Ask, byte[]> answers) {
+        Map<Ask, Round> rounds = new LinkedHashMap<>();
+        asks.forEach(ask -> rounds.put(ask, lines.ask(List.of(controller), ask)));
+        long end = loop.nanoTime() + Math.min(ATTEMPT, deadline - loop.nanoTime());
+        try {
+            rounds.forEach((ask, round) -> {
+                Reply reply = round.next(end - loop.nanoTime());
+                if (reply != null && reply.message() instanceof FromController.Answer answer) {
+                    answers.put(ask, answer.body());
+                } else if (reply != null && reply.message() instanceof FromController.Refuse refusal) {
+                    throw new AdminException(refusal.reason());
+                }
+            });
+        } finally {
+            rounds.values().forEach(Round::close);
         }
     }
 

@@ -138,7 +138,12 @@ final class Emptying {
         if (said.add(node.name())) {
             Drain.sayDeadlineHasPassed(node.name());
         }
-        return tool.asking(threads -> threads.failThreadsOn(node.incarnation()));
+        DrainReport failed = tool.asking(threads -> threads.failThreadsOn(node.incarnation()));
+        for (DrainReport.Staying some : failed.staying()) {
+            Console.say(Console.plain("failed on " + node.name() + ": " + String.join(" ", some.examples())
+                    + ", which could not move, " + (some.threads() == 1 ? "since " : "each since ") + some.why()));
+        }
+        return failed.isBusy();
     }
 
     private static String describe(Node node, DrainReport.Staying some) {

@@ -15,7 +15,7 @@ public record DrainReport(boolean isBusy, List<Staying> staying) {
      * Threads that cannot move, for one reason.
      *
      * @param why a clause about each
-     * @param examples the first few, each with its object if it is in one
+     * @param examples the first few, each with its object if it is in one. In the answer to a failing, the IDs of all that it fails
      */
     public record Staying(String why, int threads, List<String> examples) {}
 

@@ -283,11 +283,7 @@ final class OtherThreads {
     }
 
     boolean isBusy(long member) {
-        return isBusy(member, false);
-    }
-
-    boolean isBusy(long member, boolean fails) {
-        return drainReportOf(member, fails).isBusy();
+        return drainReportOf(member, false).isBusy();
     }
 
     DrainReport drainReportOf(long member, boolean fails) {

@@ -216,9 +216,9 @@ public final class ThreadRuntime
         return others.drainReportOf(member, false);
     }
 
-    /** Has that member fail its threads, and returns whether it is still busy. One that has a stuck thread is not. */
-    public boolean failThreadsOn(long member) {
-        return others.isBusy(member, true);
+    /** Has that member fail its threads. It reports those that it fails since they cannot move, and is not busy if it has a stuck one. */
+    public DrainReport failThreadsOn(long member) {
+        return others.drainReportOf(member, true);
     }
 
     /** What a unit test may do to a runtime that is alone in its cluster. */

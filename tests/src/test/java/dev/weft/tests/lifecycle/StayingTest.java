@@ -17,8 +17,10 @@ import dev.weft.tests.harness.OnCluster;
 import dev.weft.tests.lifecycle.MovingTest.Gate;
 import dev.weft.tests.lifecycle.MovingTest.Hub;
 import dev.weft.tests.lifecycle.MovingTest.Placed;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +52,11 @@ class StayingTest {
             return scratch;
         }
 
+        int passTo(Gate gate) throws InterruptedException {
+            gate.pass("visitor");
+            return inside();
+        }
+
         synchronized void open() {
             open = true;
             notifyAll();
@@ -78,6 +85,32 @@ class StayingTest {
         assertThatThrownBy(sleeper::join).hasCauseInstanceOf(ThreadFailedError.class);
         room.open();
         assertThat(waiter.join()).isZero();
+    }
+
+    /** No moment comes at which the object has no sleeper, and they are too many to be failed one at a time. */
+    @Test
+    void sleepersThatOverlapAreAllNamedAndAWaiterBesideThemMoves() throws Exception {
+        Room room = where(Room.class, true);
+        Gate gate = where(Gate.class, false);
+        LogicalThread<Integer> visitor = waitingAt(gate, () -> room.passTo(gate));
+        List<LogicalThread<Object>> sleepers = new ArrayList<>();
+        for (int i = 0; i < 20; i++) {
+            sleepers.add(Weft.start(() -> {
+                room.sleep();
+                return "";
+            }));
+        }
+        until(() -> room.inside() == 20);
+
+        String said = Faults.weft("drain --deadline 10 " + DRAINED);
+        Faults.weft("drain --cancel " + DRAINED);
+
+        String failed = said.lines().filter(line -> line.contains("failed on")).collect(Collectors.joining(" "));
+        assertThat(failed.split("[ ,]"))
+                .containsAll(sleepers.stream().map(LogicalThread::id).toList())
+                .doesNotContain(visitor.id());
+        gate.open(1);
+        assertThat(catchThrowable(visitor::join)).isNull();
     }
 
     @Test

@@ -23,6 +23,7 @@ import dev.weft.thread.state.ResidentLoan.Stage;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.Stub;
 import dev.weft.thread.state.ThreadSegment;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -88,6 +89,8 @@ public final class Movers {
         ThreadSegment holder;
 
         long heldSinceNanos;
+
+        Loop.@Nullable Timer nextLook;
 
         boolean awaitsEdit;
 
@@ -227,9 +230,9 @@ public final class Movers {
         return loop.nanoTime() - move.calledNanos < HURRY_NANOS;
     }
 
-    /** What keeps each borrowed object here now, for those that something does. */
-    public Map<ResidentObject, Obstacle> obstacles() {
-        Map<ResidentObject, Obstacle> found = new LinkedHashMap<>();
+    /** What keeps the borrowed objects here now. One that nothing keeps any more need not wait for its next look. */
+    List<Obstacle> obstacles() {
+        List<Obstacle> found = new ArrayList<>();
         for (Move move : moves.values()) {
             if (move.awaitsEdit || move.obstacle == null) {
                 continue; // most of them, while thousands move
@@ -237,7 +240,12 @@ public final class Movers {
             boolean movesWithHold = move.maybeThread() != null && !isRefused(move);
             Obstacle obstacle = move.isOver() || movesWithHold ? null : maybeObstacle(move);
             if (obstacle != null) {
-                found.put(move.resident, obstacle);
+                found.addAll(Obstacle.ofFramesIn(move.resident));
+                found.add(obstacle);
+            } else if (move.nextLook != null && !move.isOver()) {
+                move.nextLook.cancel();
+                ResidentLoan.setAtNextGrant(move.resident, null);
+                lookAfter(move, 0);
             }
         }
         return found;
@@ -255,10 +263,11 @@ public final class Movers {
     // Waiting for a quiet moment
 
     private void lookAfter(Move move, long nanos) {
-        loop.schedule(nanos, () -> lookInTurn(move));
+        move.nextLook = loop.schedule(nanos, () -> lookInTurn(move));
     }
 
     private void lookInTurn(Move move) {
+        move.nextLook = null;
         if (move.goesFirst()) {
             look(move);
         } else {
@@ -294,6 +303,7 @@ public final class Movers {
             ResidentLoan.setAtNextGrant(move.resident, null);
             lookInTurn(move);
         });
+        move.nextLook = later;
         ResidentLoan.setAtNextGrant(move.resident, () -> {
             later.cancel();
             close(move);

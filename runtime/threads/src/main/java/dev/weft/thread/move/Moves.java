@@ -35,7 +35,7 @@ public final class Moves {
     /** The threads that keep borrowed objects here, each with the reason. */
     public Map<ThreadSegment, String> threadsInTheWay() {
         Map<ThreadSegment, String> reasons = new LinkedHashMap<>();
-        for (Obstacle obstacle : movers.obstacles().values()) {
+        for (Obstacle obstacle : movers.obstacles()) {
             ThreadSegment thread = obstacle.thread();
             if (thread != null) {
                 reasons.put(thread, obstacle.why());

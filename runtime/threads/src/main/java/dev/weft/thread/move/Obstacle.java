@@ -5,6 +5,8 @@ import dev.weft.thread.state.Frame;
 import dev.weft.thread.state.FrameLocks;
 import dev.weft.thread.state.ResidentObject;
 import dev.weft.thread.state.ThreadSegment;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +26,21 @@ public record Obstacle(@Nullable ThreadSegment thread, String why) {
         return found != null || holder == null ? found : new Obstacle(holder, "it holds the monitor");
     }
 
-    /** The same, if the hold is to move too. */
+    /** Each frame that keeps the object by what it does itself. One that only queues may yet move, once the holder has gone. */
+    static List<Obstacle> ofFramesIn(ResidentObject resident) {
+        List<Obstacle> found = new ArrayList<>();
+        for (Frame frame : resident.frames.all()) {
+            boolean queues = frame.segment.awaitedMonitor() != null
+                    && !frame.segment.place().isWaiting();
+            String why = queues ? null : maybeWhy(frame);
+            if (why != null) {
+                found.add(new Obstacle(frame.segment, why));
+            }
+        }
+        return found;
+    }
+
+    /** As {@link #maybeIn}, if the hold is to move too. */
     static @Nullable Obstacle maybeBesideHold(ResidentObject resident) {
         Obstacle oldest = null;
         int uses = 0;

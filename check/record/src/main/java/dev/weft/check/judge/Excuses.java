@@ -11,13 +11,17 @@ final class Excuses {
     private final Verdict verdict;
     private final Map<Touches.Reason, Long> failures = new EnumMap<>(Touches.Reason.class);
 
+    private long stayers;
+
     Excuses(Touches touches, Verdict verdict) {
         this.touches = touches;
         this.verdict = verdict;
     }
 
     void add(Operation op) {
-        if (op.failed()) {
+        if (touches.timeline().stayers().explain(op)) {
+            stayers++;
+        } else if (op.failed()) {
             touches.of(op)
                     .map(Touches.Touch::reason)
                     .min(Comparator.naturalOrder())
@@ -33,6 +37,9 @@ final class Excuses {
     }
 
     void finish() {
+        if (stayers > 0) {
+            verdict.summarise(String.format(Locale.ROOT, "%,11d failed in a drain that named them", stayers));
+        }
         failures.forEach((reason, count) -> verdict.summarise(
                 String.format(Locale.ROOT, "%,11d failed after a fault that %s", count, reason.text)));
     }

@@ -56,7 +56,13 @@ public final class Judge {
         Timeline timeline = new Timeline(faults, clients, watched, clockError);
         List<Event.Evicted> evictions = watched.evictions();
         verdict.summarise("%d faults, %d evictions of nodes"
-                .formatted(faults.stream().map(Fault::start).distinct().count(), evictions.size()));
+                .formatted(
+                        faults.stream()
+                                .filter(fault -> !Stayers.isOne(fault))
+                                .map(Fault::start)
+                                .distinct()
+                                .count(),
+                        evictions.size()));
         Undoings undoings = new Undoings(clockError);
         judgeOperations(new Touches(timeline, locateObjects(watched, timeline, undoings), true), undoings);
         new DataRules(files, timeline, verdict).judge((int) (bytes / BYTES_PER_SLICE) + 1);

@@ -33,7 +33,10 @@ final class ThreadRules {
 
     void judge(Operation op) {
         boolean excused = op.failed() && touches.any(op, op.from(), op.to());
-        verdict.check(Rule.PROGRESS, !op.failed() || excused, () -> "no fault explains " + touches.describe(op));
+        verdict.check(
+                Rule.PROGRESS,
+                !op.failed() || excused || timeline.stayers().explain(op),
+                () -> "no fault explains " + touches.describe(op));
         if (op.ended().outcome() == Event.Outcome.THREW) {
             verdict.violated(Finding.Kind.WRONG, Rule.PROGRESS, () -> "no fault explains " + touches.describe(op));
         }
@@ -215,6 +218,7 @@ final class ThreadRules {
             verdict.check(
                     Rule.PROGRESS,
                     timeline.hit(route, parked.at(), op.to())
+                            || timeline.stayers().explain(op)
                             || doomedBeforeParking(op, parked)
                             || mayNeedPassedNodes(op, parked),
                     () -> "no fault touched " + route + ", and yet " + touches.describe(op));

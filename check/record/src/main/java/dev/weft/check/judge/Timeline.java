@@ -19,11 +19,13 @@ final class Timeline {
     private final Set<String> clients;
     private final Watched watched;
     private final long clockError;
+    private final Stayers stayers;
 
     /** From {@code wideFrom} on, two copies of a shard may be out, which then stops with all threads in it. */
     record Span(Fault fault, long over, List<String> nodes, long wideFrom) {}
 
     Timeline(List<Fault> faults, Set<String> clients, Watched watched, long clockError) {
+        stayers = new Stayers(faults);
         this.clients = clients;
         this.watched = watched;
         this.clockError = clockError;
@@ -64,6 +66,10 @@ final class Timeline {
         return earlier.start() <= later.start()
                 && later.start() <= over(earlier)
                 && later.start() <= watched.readyFrom(Math.max(earlier.end(), later.start() - Watched.THREE_LOOKS));
+    }
+
+    Stayers stayers() {
+        return stayers;
     }
 
     /** How far two processes' clocks may differ. */

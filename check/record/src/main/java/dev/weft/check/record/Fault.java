@@ -20,6 +20,9 @@ public record Fault(long start, long end, Effect effect, List<String> targets, S
     public static final String FILE = "faults.txt";
     public static final String EVERYONE = "*";
 
+    /** Begins the remark of a line that is no fault. The IDs follow of the threads that a drain has failed, and named as unable to move. */
+    public static final String STAYED = "could not move: ";
+
     /** What a fault does to its targets. */
     public enum Effect {
         KILLED,

@@ -51,10 +51,14 @@ abstract class PlantedRecord {
     }
 
     void op(Kind kind, long from, long to, Outcome outcome, LongFunction<List<Event>> parts) {
+        op(kind, from, to, outcome, "", parts);
+    }
+
+    void op(Kind kind, long from, long to, Outcome outcome, String error, LongFunction<List<Event>> parts) {
         long op = Ids.operation(1, ++operations);
         events.add(new Event.Began(op, kind, at(from), ""));
         events.addAll(parts.apply(op));
-        events.add(new Event.Ended(op, at(to), outcome, ""));
+        events.add(new Event.Ended(op, at(to), outcome, error));
     }
 
     Verdict judge() throws IOException {

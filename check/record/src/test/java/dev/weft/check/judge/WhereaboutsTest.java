@@ -2,9 +2,9 @@ package dev.weft.check.judge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weft.check.record.Event;
 import dev.weft.check.record.Event.Kind;
 import dev.weft.check.record.Event.Outcome;
+import dev.weft.check.record.Event;
 import dev.weft.check.record.Ids;
 import dev.weft.check.record.KilledProcess;
 import dev.weft.check.record.RecordFile;
@@ -15,6 +15,9 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The one shard moves from node-3 to node-2 at time 0. What became of an object decides whose faults excuse its callers. */
 class WhereaboutsTest extends PlantedRecord {
@@ -270,6 +273,41 @@ class WhereaboutsTest extends PlantedRecord {
         owner(30_000, "node-1");
         fault(29_000, 35_000, "harmless node-2 # roll");
         waiterFailed(20_000, 20_200, 34_000);
+        assertBroken(Rule.PROGRESS);
+    }
+
+    private void waiterFailedBesideADrainThatNamed(String error) {
+        owner(30_000, "node-1");
+        fault(29_000, 35_000, "harmless node-2 # could not move: 7-1 7-23");
+        op(Kind.WAIT, 20_000, 34_000, Outcome.FAILED, error, op -> List.of(calls(op, OBJECT), parkedAt(op, 20_200)));
+    }
+
+    @Test
+    void excusesAWaiterThatTheDrainHasNamed() throws IOException {
+        waiterFailedBesideADrainThatNamed("thread 7-23 failed: the drain of node-2 reached its deadline");
+        assertBroken();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "thread 7-2 failed: the drain of node-2 reached its deadline",
+                "thread 7-23 failed: the drain of node-1 reached its deadline",
+                "thread 7-23 failed: its call has moved, and could not be resumed"
+            })
+    void butNoOtherThreadOrFailure(String error) throws IOException {
+        waiterFailedBesideADrainThatNamed(error);
+        assertBroken(Rule.PROGRESS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PLAN,''", "PROBE,''", "WAIT,movable 1-1"})
+    void norAThreadThatShouldHaveMoved(Kind kind, String detail) throws IOException {
+        fault(29_000, 35_000, "harmless node-2 # could not move: 7-23");
+        long op = Ids.operation(1, 1_000);
+        events.add(new Event.Began(op, kind, at(33_000), detail));
+        events.add(new Event.Ended(
+                op, at(34_000), Outcome.FAILED, "thread 7-23 failed: the drain of node-2 reached its deadline"));
         assertBroken(Rule.PROGRESS);
     }
 

@@ -112,7 +112,12 @@ final class Injector {
 
     private void drain(String node) throws IOException, InterruptedException, ExecutionException {
         try (Drains drain = new Drains(stage.cluster(), node)) {
-            if (drain.empty() && kind == FaultKind.ROLL) {
+            long start = clock.now();
+            boolean isEmpty = drain.empty();
+            if (!drain.named().isEmpty()) {
+                log.accept(new Fault(start, clock.now(), Effect.HARMLESS, targets, Fault.STAYED + drain.named()));
+            }
+            if (isEmpty && kind == FaultKind.ROLL) {
                 stage.kill(targets);
                 stage.start(targets);
             }

@@ -118,6 +118,7 @@ public final class ResidentLoan {
     public static void leave(ResidentObject resident, Map<Frame, Stub> all) {
         setStage(resident, Stage.LEFT);
         Objects.requireNonNull(resident.loan).stubs = all;
+        setAtCall(resident, () -> false); // the stubs may stay for long, and need not keep the mover's record
         resident.frames.all().forEach(Frame::forgetMarks);
         resident.dropBody();
     }

@@ -68,6 +68,13 @@ To bind only during the sleep needs none of the last three. But it took 14 µs a
 **Cost.** A member that is not crowded has none. A crowded one wakes once a second while it is idle. While it is busy it makes about 40 system calls three times a second, whatever the cluster's size.
 A crowded JVM no longer notices if its cores or its quota change while it runs.
 
+## What a review has found
+
+- After `chrt --all-tasks` on a running node, its leader kept its one core for ever. It is now freed, and keeps the operator's class.
+- Ties between cores went by the thread's ID, which is the same in containers that share cores but no table. They now go by chance. No test shows that.
+- By the code: a native library that asks for its thread's cores may find one, and a process that native code starts keeps that core.
+- Another user's file, or junk in the table, only ends or misleads the binding. An application's own JVM is never bound.
+
 ## The compiler's options, once more
 
 Each node of one cluster had its own, on 5 cores. The figure is its leader's time for each thread that it ran, over a plain node's, and resolves about 2%.

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * How long a call takes on each node, as its caller sees it. A call is timed from when it runs, so a node that stands still would else
  * look quick.
  *
- * @param nodes first those that did not answer, and then the slowest
+ * @param nodes first those that did not answer, then those that are relieved, and then the slowest
  */
 public record NodeTimes(String by, int minutes, List<Node> nodes, Coverage coverage) implements TimeReport {
     /** What stands for this report where a {@link CallTime.Rank} could. */
@@ -88,9 +88,10 @@ public record NodeTimes(String by, int minutes, List<Node> nodes, Coverage cover
                         node.speed() == Speed.BEHIND,
                         node.primaries(),
                         times.get(node.incarnation())))
-                .sorted(Comparator.comparingDouble(node -> node.times() == null
-                        ? Double.NEGATIVE_INFINITY
-                        : -node.times().seenMillis()))
+                .sorted(Comparator.<Node, Boolean>comparing(node -> node.times() != null)
+                        .thenComparing(node -> !node.slow() && !node.behind())
+                        .thenComparingDouble(
+                                node -> node.times() == null ? 0 : -node.times().seenMillis()))
                 .limit(limit)
                 .toList();
         return new NodeTimes(BY, minutes, rows, survey.coverage());

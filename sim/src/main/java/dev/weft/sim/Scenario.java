@@ -55,6 +55,7 @@ enum Scenario {
     NODES_STUTTER(6, scripts -> scripts.stutters().recoverAndRelapse()),
     DISK_AND_NETWORK_ARE_SLOW(6, scripts -> scripts.stutters().diskAndNetworkAreSlow()),
     CROWD_MEETS_AN_OVERLOADED_BORROWER(40, scripts -> scripts.stutters().crowdMeetsAnOverloadedBorrower()),
+    CROWD_OUTLIVES_ITS_BORROWER(6, scripts -> scripts.stutters().crowdOutlivesItsBorrower()),
     CROWD_MEETS_A_CALM_BORROWER(6, scripts -> scripts.stutters().crowdMeetsACalmBorrower()),
     SLOW_NODE_READS_LATE(40, scripts -> scripts.stutters().slowNodeReadsLate()),
     TRACKERS_STUTTER(100, scripts -> scripts.interrupts().trackersStutter()),

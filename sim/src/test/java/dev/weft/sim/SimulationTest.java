@@ -290,6 +290,7 @@ class SimulationTest {
     void aHotObjectsCallsWaitAtItsPrimaryOnlyWhileASlowBorrowerIsOverloaded() throws InterruptedException {
         assertPasses(2, Scenario.CROWD_MEETS_AN_OVERLOADED_BORROWER);
         assertPasses(4, Scenario.CROWD_MEETS_A_CALM_BORROWER);
+        assertPasses(10, Scenario.CROWD_OUTLIVES_ITS_BORROWER);
     }
 
     @Test

@@ -57,7 +57,7 @@ public final class SlowCommand extends SurveyCommand<TimeReport> {
     }
 
     private static void printNodes(NodeTimes report, String period) {
-        line("Nodes, by the mean time of a call as its caller sees it.");
+        line("Nodes, by the mean time of a call as its caller sees it. Those that are relieved come first.");
         List<List<Object>> rows = new ArrayList<>();
         rows.add(List.of(
                 "NODE", "MACHINE", "SPEED", "SERVES", "CALLS", "SEEN", "UNREAD", "QUEUED", "CALL", "LONGEST", "STALLED",

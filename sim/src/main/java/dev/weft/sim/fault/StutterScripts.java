@@ -60,19 +60,36 @@ public final class StutterScripts {
         faults.after(20 * SECOND, () -> scripts.expect(callsOnBorrower == 0, "Progress", "the crowd goes to " + slow));
     }
 
+    /** The same, but the borrower is cut off. The calls that have waited are served once it is evicted. */
+    public void crowdOutlivesItsBorrower() {
+        MemberHost slow = crowdMeetsABorrower(60 * SECOND, 12 * SECOND);
+        Objects.requireNonNull(slow.process()).overload();
+        faults.after(
+                14 * SECOND,
+                () -> faults.strike(
+                        Fault.ISOLATE,
+                        List.of(slow),
+                        20 * SECOND,
+                        () -> cluster.wires.cut((from, to) -> from != to && (from == slow || to == slow))));
+    }
+
     /** The node is only slow, and the sleeper stays for long. The calls soon go to it again. */
     public void crowdMeetsACalmBorrower() {
         crowdMeetsABorrower(40 * SECOND, 4 * SECOND);
     }
 
-    /** A slow node reads no call for 7 s, and so names none to its origin. The call must not fail. */
+    /** A slow node reads no call for 7 s, and so names none to its origin. The call must not fail, though a client is lost meanwhile. */
     public void slowNodeReadsLate() {
-        cluster.members.forEach(scripts::mustStay);
+        cluster.nodes.forEach(scripts::mustStay);
         Ref kept = scripts.objectsApart(1).getFirst();
         MemberHost slow = scripts.owner(kept);
         workload.stop();
         workload.sleepAtEndOf(List.of(kept), slow, 30 * SECOND);
         faults.after(5 * SECOND, () -> faults.stutter(slow, 200 * MILLI, 8 * SECOND));
+        List<MemberHost> bystander = List.of(cluster.clients.getLast());
+        faults.after(
+                13 * SECOND,
+                () -> faults.strike(Fault.KILL, bystander, 12 * SECOND, () -> Faults.kill(bystander, () -> {})));
         faults.after(14 * SECOND, () -> {
             faults.strike(Fault.BACKLOG, List.of(slow), 7 * SECOND, Objects.requireNonNull(slow.stack()).links::hold);
             Plan plan = workload.call(kept, true, cluster.clients.getFirst());
@@ -82,7 +99,6 @@ public final class StutterScripts {
     }
 
     private MemberHost crowdMeetsABorrower(long sleepNanos, long mostForACall) {
-        cluster.members.forEach(scripts::mustStay);
         Ref hot = scripts.objectsApart(1).getFirst();
         MemberHost slow = scripts.owner(hot);
         workload.stop();

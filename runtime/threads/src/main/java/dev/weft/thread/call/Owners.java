@@ -50,11 +50,13 @@ public final class Owners {
     /** A step: done once the route has an owner. Fails the thread if there is none for too long. */
     boolean find(Route route) {
         ThreadSegment segment = route.segment;
+        if (segment.isHeldBack()) {
+            route.searchAnew(); // it has only queued
+        }
         segment.setAtGate(false);
         route.looks(local.loop.heldNanos());
         route.owner = locate(route);
         if (segment.isHeldBack()) {
-            route.searchAnew();
             return false;
         }
         if (route.delayed && !route.isHere() && route.delayNanos() > Limits.SEARCH_NANOS && !awaitsASlowNode(route)) {

@@ -36,11 +36,17 @@ final class Surroundings {
     /** The same, but only if it may have touched any call. */
     private long wideTroubleNanos;
 
+    /** The same, but not for a fence that has stopped no shard, as when a client or a drained node leaves. */
+    private long outageNanos;
+
     private long fenceEpoch;
     private int failedDisks;
 
     /** Whether the present barrier has had many shards out of service. */
     private boolean isBarrierWide;
+
+    /** Whether it has had any. */
+    private boolean hasBarrierOutage;
 
     /** As of the last tick. */
     private boolean evictsInTime;
@@ -58,6 +64,7 @@ final class Surroundings {
         allHeldUntil = peers.clock();
         anyTroubleNanos = local.loop.nanoTime() - Limits.START_WAIT_NANOS; // long before any call that it can meet
         wideTroubleNanos = anyTroubleNanos;
+        outageNanos = anyTroubleNanos;
         fenceEpoch = local.view().fenceEpoch();
         failedDisks = local.view().shards().failedDisks();
     }
@@ -106,14 +113,19 @@ final class Surroundings {
             long recovering =
                     IntStream.range(0, map.count()).filter(map::isRecovering).count();
             isBarrierWide |= Limits.isWidespread(1, members) || Limits.isWidespread(recovering, map.count());
+            hasBarrierOutage |= recovering > 0;
         } else if (view.stableEpoch() >= fenceEpoch) {
             isBarrierWide = false;
+            hasBarrierOutage = false;
         }
         if (view.fenceEpoch() != fenceEpoch || view.stableEpoch() < fenceEpoch || newlyFailed > 0 || !evictsInTime) {
             anyTroubleNanos = local.loop.nanoTime();
         }
         if (isBarrierWide || Limits.isWidespread(newlyFailed, members) || !evictsInTime) {
             wideTroubleNanos = anyTroubleNanos;
+        }
+        if (hasBarrierOutage || newlyFailed > 0 || !evictsInTime) {
+            outageNanos = anyTroubleNanos;
         }
         fenceEpoch = view.fenceEpoch();
     }
@@ -136,7 +148,7 @@ final class Surroundings {
         long heldUp = peers.clock() - watch.progressAt;
         return hasSlowNodes
                 && heldUp < LONGEST_UNREAD_NANOS
-                && local.loop.nanoTime() - anyTroubleNanos > heldUp + Limits.FAULT_TIMEOUT_NANOS;
+                && local.loop.nanoTime() - outageNanos > heldUp + Limits.FAULT_TIMEOUT_NANOS;
     }
 
     /** Whether no fault may have touched the call, from 4 s before it began. */

@@ -4,7 +4,9 @@ import dev.weft.controller.state.ClusterState;
 import dev.weft.controller.state.Registration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /**
@@ -18,6 +20,10 @@ final class NoticedFences {
     private final Map<Long, Long> byNode = new HashMap<>();
     private final Watch watch;
     private final Supplier<SuspicionQuorum> quorum;
+
+    /** The fences after {@link #byAll} that this controller has applied. */
+    private final TreeSet<Long> fences = new TreeSet<>();
+
     private long byAll;
 
     NoticedFences(Watch watch, Supplier<SuspicionQuorum> quorum) {
@@ -41,6 +47,9 @@ final class NoticedFences {
     /** Returns whether {@link #byAll} has risen. */
     boolean advance(ClusterState state) {
         long least = state.view().fenceEpoch();
+        if (least > byAll) {
+            fences.add(least);
+        }
         for (Registration member : state.members()) {
             if (member.profile().isNode()) {
                 least = Math.min(least, noticedBy(member.incarnation()));
@@ -49,10 +58,13 @@ final class NoticedFences {
                 return false;
             }
         }
+        // Each rise is a message to every member, and an epoch between two fences would tell them nothing new.
+        least = Objects.requireNonNullElse(fences.floor(least), byAll);
         if (least <= byAll || mayEvictedSave(state)) {
             return false;
         }
         byAll = least;
+        fences.headSet(least, true).clear();
         byNode.keySet().removeIf(node -> state.member(node) == null);
         return true;
     }

@@ -3,6 +3,7 @@ package dev.weft.controller.lease;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weft.controller.lease.FakeCluster.Member;
+import dev.weft.membership.Membership;
 import dev.weft.membership.protocol.ClusterStatus;
 import dev.weft.membership.protocol.FromController;
 import dev.weft.membership.protocol.ToController.Ask;
@@ -11,6 +12,7 @@ import dev.weft.net.Network;
 import dev.weft.wire.In;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -67,6 +69,31 @@ class CrowdsTest {
             long copies = (controller.bytesSent - before.get(index)) / noise.length;
             assertThat(copies).isBetween(40L, 250L);
         }
+    }
+
+    @Test
+    void membersHearOnlyOnceThatAllHaveNoticedAFence() {
+        Member listener = nodes.getFirst();
+        List<Long> heard = new ArrayList<>();
+        listener.client.listen(new Membership.Listener() {
+            @Override
+            public void noticed() {
+                heard.add(listener.client.noticedEpoch());
+            }
+        });
+        nodes.forEach(node -> node.reports = false);
+        long before = listener.view().fenceEpoch();
+        listener.condemn(new ThreadId(1, 1));
+        world.await(1_000, () -> nodes.stream().allMatch(node -> node.view().fenceEpoch() > before));
+        long fence = listener.view().fenceEpoch();
+        nodes.stream()
+                .sorted(Comparator.comparingLong(node -> node.client.self()))
+                .forEach(node -> {
+                    node.client.notice(fence);
+                    world.run(2);
+                });
+        world.run(100);
+        assertThat(heard).containsExactly(fence);
     }
 
     @Test

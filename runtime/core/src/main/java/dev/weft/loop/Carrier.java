@@ -53,6 +53,9 @@ final class Carrier {
     /** Its CPU time when the watchdog last found it overdue. The watchdog's own. */
     long cpuNanosWhenOverdue;
 
+    /** Its CPU time at the last look of {@link ComputerLimit}, or 0 if it was no computer then. The watchdog's own. */
+    long cpuNanosAsComputer;
+
     /** A stretch that has been asked to yield in vain, and may go on. The watchdog's own. */
     long deafStretch;
 

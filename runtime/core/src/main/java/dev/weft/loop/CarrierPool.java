@@ -25,6 +25,7 @@ final class CarrierPool {
 
     final int cores = Runtime.getRuntime().availableProcessors();
     final List<Carrier> carriers = new CopyOnWriteArrayList<>();
+    final ComputerLimit computerLimit = new ComputerLimit(Math.min(cores, MAX_HELPERS));
 
     private final Consumer<Carrier> work;
     private final Consumer<Throwable> onBug;
@@ -69,6 +70,10 @@ final class CarrierPool {
         return stuck + computers > 0;
     }
 
+    boolean hasTooManyComputers() {
+        return computers > computerLimit.get();
+    }
+
     boolean isCrowded() {
         return stuck >= USUAL_STUCK_LIMIT;
     }
@@ -98,9 +103,9 @@ final class CarrierPool {
         }
     }
 
-    /** Ranks a computer or a stuck carrier low, if it still is in that stretch. A lone one takes little from the others, and is left alone. */
+    /** Ranks a computer or a stuck carrier low, if it still is in that stretch. A lone one is left alone, unless cores are short. */
     void lower(Carrier carrier, long stretch) {
-        if (!carrier.isLow && stuck + computers > 1) {
+        if (!carrier.isLow && (stuck + computers > 1 || computerLimit.isLowered())) {
             synchronized (this) {
                 carrier.isLow = true; // first, so that it starts no thread if its stretch ends just now
                 carrier.isLow = carrier.stretch() == stretch
@@ -154,7 +159,7 @@ final class CarrierPool {
     }
 
     private boolean wantsComputer() {
-        return computers < Math.min(cores, MAX_HELPERS) && hasRoom();
+        return computers < computerLimit.get() && hasRoom();
     }
 
     /** A carrier that is ranked low must not call this, since a new thread would inherit that. */

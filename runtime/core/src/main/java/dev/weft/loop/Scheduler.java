@@ -391,7 +391,7 @@ final class Scheduler {
     private void compute(Carrier carrier) {
         boolean computes = true;
         for (Task task; computes && !pool.isStopped() && (task = claimFirst(computing)) != null; ) {
-            computes = run(carrier, task, System.nanoTime());
+            computes = run(carrier, task, System.nanoTime()) && !pool.hasTooManyComputers();
         }
     }
 

@@ -111,6 +111,7 @@ final class Watchdog {
             for (Carrier carrier : scheduler.pool.carriers) {
                 busy |= inspect(carrier, now);
             }
+            scheduler.pool.computerLimit.look(scheduler.pool.carriers, now);
             scheduler.recruit();
             relieveJam(now);
             quietTicks = busy ? 0 : quietTicks + 1;
@@ -182,7 +183,7 @@ final class Watchdog {
     /** A helper's thread must yield even if nobody waits, or it would never be found to compute. */
     private boolean shouldYield(Carrier carrier, long tookNanos) {
         return switch (carrier.role) {
-            case COMPUTER -> scheduler.hasWorkForComputers();
+            case COMPUTER -> scheduler.hasWorkForComputers() || scheduler.pool.hasTooManyComputers();
             case HELPER -> scheduler.hasWorkForHelpers() || tookNanos > WARY_TICK_NANOS;
             default -> true;
         };

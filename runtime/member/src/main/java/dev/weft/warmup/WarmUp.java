@@ -87,6 +87,8 @@ public final class WarmUp implements AutoCloseable {
                     .join(LIMIT);
             betweenMembers(cluster.client(), cluster.node(), Ref.of(SAMPLE_CLASS, "remote"));
             travel(cluster);
+            var _ = cluster.client()
+                    .refs(SAMPLE_CLASS); // a list goes to each node in turn, so their first would add up
         } finally {
             closeCluster();
         }

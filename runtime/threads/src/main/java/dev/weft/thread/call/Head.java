@@ -16,6 +16,7 @@ import dev.weft.thread.records.RecordSet;
 import dev.weft.thread.state.SaveWait;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.UnlistedHead;
+import dev.weft.wire.Bytes;
 import dev.weft.wire.In;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
@@ -43,8 +44,8 @@ final class Head extends UnlistedHead implements Loop.Gate, BooleanSupplier {
     final CallChain chain = new CallChain(0);
     final Baggage baggage = new Baggage();
 
-    /** Where its journey has its tails, if they fit. */
-    final byte[] tailRoom = new byte[TAIL_ROOM_BYTES];
+    /** Where its journey has its tails, if they fit. It is empty at first, since most heads of a backlog are used only once. */
+    byte[] tailRoom = Bytes.NONE;
 
     Op op;
     int delayMillis;
@@ -139,6 +140,13 @@ final class Head extends UnlistedHead implements Loop.Gate, BooleanSupplier {
         openedNanos = nowNanos;
     }
 
+    /** Comes when it is about to be used a second time or more. */
+    void makeTailRoom() {
+        if (tailRoom.length == 0) {
+            tailRoom = new byte[TAIL_ROOM_BYTES];
+        }
+    }
+
     private void begin(ThreadId id, long nowNanos) {
         thread = id;
         arrivedNanos = nowNanos;
@@ -149,6 +157,7 @@ final class Head extends UnlistedHead implements Loop.Gate, BooleanSupplier {
     /** Forgets all that a next beginning may not set, and keeps nothing large alive. Until then it stays over. */
     void clear() {
         baggage.clear();
+
         payload = Reply.EMPTY;
         journey = null;
         reply = null;

@@ -19,7 +19,11 @@ final class SpareHeads {
     }
 
     Head take() {
-        Head head = count == 0 ? new Head(passing) : heads[--count];
+        if (count == 0) {
+            return new Head(passing);
+        }
+        Head head = heads[--count];
+        head.makeTailRoom();
         head.isSpare = false;
         return head;
     }

@@ -60,6 +60,7 @@ class ReuseTest {
                         "depth",
                         "ref",
                         "payload",
+                        "tailRoom",
                         "awaitsSave",
                         "isOver",
                         "isSpare");

@@ -101,6 +101,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Where a virtual thread showed through](virtual-threads.md)
 - [A concurrent collector, and a heap that follows its live data](heap.md)
 - [Collecting in turn](collecting-in-turn.md)
+- [What a plan allocates, and what less of it buys](allocation.md)
 - [A core for each leader](home-cores.md)
 - [What the loop's turn can and cannot save](turn.md)
 - [Starting cold](cold-start.md)

@@ -70,7 +70,7 @@ public final class NettyNetwork implements Network {
         this.credentials = config.credentials();
         this.keys = new Handshake.Keys(config);
         this.outgoing = new Outgoing(loop);
-        this.tlsWorkers = new TlsWorkers(pool("weft-tls", 2), outgoing::post);
+        this.tlsWorkers = new TlsWorkers(pool("weft-tls", 2), outgoing::post, System::nanoTime);
         this.nextRefusalLog = loop.nanoTime();
     }
 

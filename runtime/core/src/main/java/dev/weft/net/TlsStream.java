@@ -1,5 +1,6 @@
 package dev.weft.net;
 
+import dev.weft.net.TlsWorkers.Rank;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -139,12 +140,11 @@ final class TlsStream implements ByteStream {
         unread = null;
         state = State.SHAKING;
         workers.run(
-                dialler || handshake.hasAnswered(),
+                handshake.hasAnswered() ? Rank.UNDER_WAY : dialler ? Rank.OWN_DIAL : Rank.NEWCOMER,
+                () -> state != State.CLOSED,
                 () -> {
-                    if (state != State.CLOSED) {
-                        hasBegun = true;
-                        handshake.step(records);
-                    }
+                    hasBegun = true;
+                    handshake.step(records);
                 },
                 () -> stepped(records));
     }

@@ -81,6 +81,8 @@ Only the collector's own heuristics start one that does not. They could be steer
 
 **That was a badly planned experiment.** Side by side all five were overloaded, even before the kill, with a p99 of 3 to 11 s. So it ranks no latency. Its heads also still had their room from the start.
 
+One full run alone on 6 cores, of a guest whose other cores were overloaded, had a p50 of 61 ms and a p99 of 435. It took 719 µs a plan and 10.1 GB, and two interrupts were late. The new build has had no run alone on a quiet guest.
+
 ## What stands in the way
 
 | of | what | measured |

@@ -3,7 +3,7 @@
 **Problem.** Every copy of every object was in memory. Nodes with 384 MB refused new objects at 141 MB of data, beside empty disks. `Weft.keys` of a class with 10 objects
 took 3.8 s beside 6,000,000 others. [The design](../docs/internals/storage.md#cold-values) keeps a stub in the table for each value that is in a file of our own.
 
-All figures are from three cores of a guest whose other cores and disk were very busy. Each is of one run, unless several are given.
+[The manual](../docs/performance.md#more-data-than-memory) has later figures. Those here are from three cores of a guest whose other cores and disk were very busy. Each is of one run, unless several are given.
 
 ## Our own files, or RocksDB
 

@@ -19,16 +19,16 @@
 
 ## What was measured
 
-[The manual](../docs/feeds.md#what-it-costs) has the figures. The load was a quarter of `peak`'s rate on 60,000 objects, since all processes had 3 cores.
+[The manual](../docs/performance.md#feeds) has the figures at the full rate, where the reader adds about 2% to all processes' CPU. What follows is of the first runs, at a quarter of `peak`'s rate on 60,000 objects and 3 cores.
 
 **The guess was that views would be the cost. It was finding the changes.** With the table's groups alone, the feed took 4.7% of a node's samples, and 60% of that was `Table.changed`.
 A group does not know its entries' classes, so the reader of shipments paid about four cache misses for each write to a facility, and a plan has five of those. That cost grows with the rate, while the node's other costs shrink with larger batches.
 `RecentKeys` lists a watched class's last keys on the primary, and took the share to 2.3%. The table still serves a reader that is behind, and the first page after a failover. Groups for each class were not built: they would multiply the buckets' memory.
 
 The reader's process took 0.10 cores of 1.9. In its profile a third was the JIT, and about a fifth the 100 probes a second. By the processes' own times, three windows with a reader took 1.99, 2.02 and 2.07 cores,
-and the three after it 1.96, 1.81 and 1.72. **So the goal of 10% is met by the profile, and not shown by those times.** Nothing was run at the full rate.
+and the three after it 1.96, 1.81 and 1.72. So those times showed nothing; windows that take turns do.
 
-The catch-up times are from before `RecentKeys`, and so are the table's. It still looks at one number for each bucket, so a part of its cost follows the objects: one look for about 270.
+The table still looks at one number for each bucket, so a part of its cost follows the objects: one look for about 270.
 
 At 700 plans a second, a reader agreed with a scan at the end after a roll of every process, and in another run after a node's kill and restart. Its p99 was 1.3 to 3.2 s during the roll, as was that of the plans, since a probe's lag includes its write.
 
@@ -38,7 +38,7 @@ With 32,000 shards, a cursor has 32,000 positions. `FeedCursorTest` bounds it at
 So `/v1/changes` also takes it by `POST`. Raising the limit on URLs would have let strangers send as much, and proxies would still refuse it.
 
 A reader that has caught up makes 2,000 calls a second, so each node gets one every 2 s, and the lag is up to 2 s. It has at most 64 pages on their way, and it connects to every node. A node writes one small entry for each shard and hour while it is read.
-No controller is asked. None of this has run on more than four nodes.
+No controller is asked. None of this has run on more than eight nodes.
 
 ## Each rule against each event
 

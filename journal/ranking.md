@@ -41,6 +41,25 @@ These ran on **three** cores, so they cannot be held against the rows above, and
 | 400 plans a second and 32 solvers, for 8 s on colder nodes | 34 | 62 | 49 | 29, 20 |
 | that, with `SCHED_IDLE` for the low carriers | 56 | 69 | 73 | 27, 20 |
 
+## As many computers as cores
+
+On eight cores the goal was missed again, which three had hidden. Each of the four nodes ran eight computers, so 32 shared the cores. The JVMs' logs showed pauses of up to 230 ms, presumably since each waits until every computer has had a core.
+The kernel also shares cores by session first, and there a low rank counts for little. In a small C program, four sessions passed a message round on two cores beside low threads that spin.
+With two of those a round took 0.4 ms, and with four or eight mostly 6 to 26 ms. Shorter or longer slices for them (`sched_setattr`) and `SCHED_IDLE` did not cure that.
+
+So `ComputerLimit` goes by the CPU time that a process's computers get. It needs to know nothing of the machine's other processes, and sends nothing. Each row is of four runs, with other clusters on the guest's other cores.
+The host was busier in the second row's, which raised its yardstick.
+
+| plans' p99, ms | yardstick | loops that poll | one tight loop | tight solves a second, and the yardstick's | a run's longest pause under solves |
+| --- | --- | --- | --- | --- | --- |
+| a computer for each core | 14 to 17 | 44 to 55 | 121 to 184 | 55 to 68; 84 | 133 to 233 ms |
+| as many as the cores that they get | 18 to 35 | 18 to 23 | 34 to 51 | 74 to 83; 78 to 85 | under 27 ms |
+
+Beside programs that never give way, computers get under 0.8 of a core however few they are. So a quarter of them always stay, and such a node may solve more slowly than before. That was not measured.
+Growing by half at each step swung between 20 and 28 computers on 16 cores, in `ComputerLimitTest`'s model, so it grows by a quarter and only from 0.9 of a core on. Why tight loops still cost twice what polling ones do is not known.
+
+## Also
+
 **Wrong guess:** that `SCHED_IDLE` would help across nodes, since the kernel shares cores by session first and each node has its own. It raised the median from 12 to 26 ms.
 
 **Found on the way:** `RankingTest` hung in three of six JVMs that repeated it. The watchdog opened a file in `/proc`, which takes the monitor of the JDK's cleaner. A virtual thread was next in line there, and only the watchdog could have given it a carrier.

@@ -292,6 +292,10 @@ It took 54 machines in 258 s. A first try was spoilt by its command, which misse
 
 These machines cannot run commands for each other. So each restarted itself once `weft drain` had said that it was empty, and the roll's command only waited for that.
 
+### The second run
+
+The questions: do plans still fail with no fault, now that a slow borrower's crowd is held at its primary? And in a roll, now that a returned node takes its load in steps?
+
 ## 4,000 stub members on machines of their own
 
 The question, which one machine cannot answer as the stubs fill its cores: are the loops of three controllers with 4 cores each under 50% busy with 4,000 members, and do they recover from the loss of every lease in 60 s?
@@ -299,3 +303,20 @@ The question, which one machine cannot answer as the stubs fill its cores: are t
 ## 960 nodes with twice the load
 
 The question: do 960 nodes carry two regions at the peak through a fault every 10 s, at a CPU and packets for each plan within 1.25 times those of 400 nodes? Only then may 2,500 run.
+
+The build was bc5283a7, on 240 machines, with two regions of 2,000,000 objects. From second 50 on there were 14 faults, 10 s apart: in turn a machine fell silent, a node was killed, and a machine paused for 8 s.
+The floor did not run. Every counter was right, only the nodes that a fault hit were evicted, and no plan failed without a fault. One node of a slow machine was left out of the first placement as frozen.
+
+| | 960 nodes | 400 nodes, first run above | ratio | goal |
+| --- | --- | --- | --- | --- |
+| plans a second; for each machine | 15,400; 64 | 7,700; 77 | | |
+| machines' CPU a plan, ms | 15.3 | 12.9 | 1.19 | 1.25 |
+| packets a plan | 42.9 | 39.0 | 1.10 | 1.25 |
+
+They are different sets of machines, and the larger had a sixth less load on each. The regions had a p50 of 44 and 41 ms and a p99 of 236 and 227, but the judge excuses the 10 s after each fault, so those are of the first 50 s and the last 10.
+Among the faults one client's 5 s samples had a p50 of 44 to 55 and a p99 of 218 to 3,469, with a median of 340. 17,086 plans failed, and the slowest error took 4.6 s. Of 308,849 interrupts 518 were late, the slowest after 1.9 s.
+Half of the machines had joined after 13 s, 90% after 17 and the last after 25. The cluster was ready after 93 s.
+
+## 2,500 nodes
+
+The question, now that 960 have held: do 2,500 real nodes start, carry load and lose a machine, with every counter right and no healthy member evicted?

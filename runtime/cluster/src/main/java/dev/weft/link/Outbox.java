@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * starts again from {@code acked}, so the receiver may see bytes twice but never a gap.
  */
 final class Outbox {
+    /** An overloaded peer acknowledges several chunks at once. */
+    private static final int MOST_SPARES = 3;
+
     private static final class Chunk {
         final Out bytes;
 
@@ -25,8 +28,10 @@ final class Outbox {
     private @Nullable Chunk first;
     private @Nullable Chunk last;
 
-    /** An acknowledged chunk, kept to be filled again. */
+    /** Acknowledged chunks, kept to be filled again. */
     private @Nullable Chunk spare;
+
+    private int spares;
 
     /** The offset of the first chunk. */
     private long start;
@@ -53,13 +58,23 @@ final class Outbox {
             dropAcknowledged(tail.bytes);
         }
         if (tail == null || tail.bytes.size() >= Wire.FRAGMENT_BYTES) {
-            tail = spare != null ? spare : new Chunk(new Out(tail == null ? 256 : Wire.FRAGMENT_BYTES + 4_096));
-            spare = null;
+            tail = emptyChunk(tail == null ? 256 : Wire.FRAGMENT_BYTES + 4_096);
             append(tail);
         }
         int before = tail.bytes.size();
         Wire.writeMessage(tail.bytes, epoch, message, restBytes);
         end += tail.bytes.size() - before;
+    }
+
+    private Chunk emptyChunk(int capacityIfNew) {
+        Chunk chunk = spare;
+        if (chunk == null) {
+            return new Chunk(new Out(capacityIfNew));
+        }
+        spare = chunk.next;
+        spares--;
+        chunk.next = null;
+        return chunk;
     }
 
     /**
@@ -75,8 +90,9 @@ final class Outbox {
         }
     }
 
+    /** A chunk that was nearly full may have taken a message of a fragment's size, and doubled for it. */
     private static boolean isReusable(Out chunk) {
-        return chunk.array().length <= 2 * Wire.FRAGMENT_BYTES;
+        return chunk.array().length <= 4 * Wire.FRAGMENT_BYTES;
     }
 
     private void append(Chunk chunk) {
@@ -128,10 +144,11 @@ final class Outbox {
                 last = null;
             }
             start += chunk.bytes.size();
-            if (isReusable(chunk.bytes)) {
+            if (spares < MOST_SPARES && isReusable(chunk.bytes)) {
                 chunk.bytes.truncate(0);
-                chunk.next = null;
+                chunk.next = spare;
                 spare = chunk;
+                spares++;
             }
         }
         return news;
@@ -145,6 +162,7 @@ final class Outbox {
     boolean trim() {
         if (end == endAtLastTrim) {
             spare = null;
+            spares = 0;
         }
         endAtLastTrim = end;
         return spare != null;

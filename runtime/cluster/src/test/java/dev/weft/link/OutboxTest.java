@@ -20,6 +20,21 @@ class OutboxTest {
                 .isLessThan(Wire.FRAGMENT_BYTES);
     }
 
+    @Test
+    void norDoesOneWhoseLargeMessagesAreAcknowledgedInBursts() {
+        Writable large = out -> out.skip(Wire.FRAGMENT_BYTES - 2_000);
+        Runnable burst = () -> {
+            for (int i = 0; i < 6; i++) {
+                outbox.add(1, large);
+            }
+            acknowledged += outbox.backlog();
+            outbox.acknowledge(acknowledged);
+        };
+        burst.run();
+        burst.run();
+        assertThat(Allocation.of(burst)).isLessThan(Wire.FRAGMENT_BYTES);
+    }
+
     private void sendWithAcknowledgementsOneBehind(int messages) {
         for (int i = 0; i < messages; i++) {
             long before = outbox.backlog();

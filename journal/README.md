@@ -87,6 +87,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Timing `peak` without hiding half of each plan](bench.md)
 - [The cost of a hop](hot-path.md)
 - [How long a hot lock is held](hot-locks.md)
+- [Urgent threads in the middle of a batch](glances.md)
 - [The budget of a plan](cost.md)
 - [What the fixes after 0.5.0 cost](cost-of-fixes.md)
 - [A flatter path for a call](call-path.md)

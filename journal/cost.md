@@ -66,3 +66,17 @@ The slowest plans [met a collection](heap.md#a-cycle-within-touched-memory). Aft
 | 5 cores | Collections cover half the time, and a plan that meets one takes 70% longer | p99 63 ms in one run, and 227 in one whose backlog lasted 13 s |
 | 4 cores | The same, and a kill's backlog with nothing to spare | With 7 warm nodes and no fault, a p50 of 33 to 49 ms and a p99 of 100 to 140, under mixed settings |
 | 6 GB | Each node allocates about 50 MB a second, and half the growth doubles its cycles | Growths of 512, 256 and 192 MB gave nodes of 930, 690 and 540 MB, whose collectors took 2, 4 and 4.5% of a core |
+
+## Overload on 4 cores
+
+From cold on 4 cores of an overloaded guest, 8 nodes ended 3,400 plans a second after 45 s, and 5,600 after 65. The optimising compilers had a fifth of the cores. One profile of 109e6ff6 in that state showed work that a steady load does not have.
+
+| in overload | before | change |
+| --- | --- | --- |
+| The census went through every parked head, and on the origin through every thread, as often as it could | about 30 µs a plan on the nodes, and 10 on the clients | Heads in `wait` are a number for each origin, and threads that are away are in no list (`CensusHeads`) |
+| A lane kept one spare chunk, and none that a large message had doubled | 7 KB a plan; under a steady load 2 to 3 KB | A busy lane moves its unacknowledged bytes to the front of one array, and keeps three spares |
+
+Unit tests show that both are gone. Neither was timed alone. Among 4,000 nodes the counts take one entry for each origin with a waiter, and a lane has spares only after a backlog, until it is idle.
+
+**Maps and lists are not twice as cheap as in 0.6.0.** With [such stops](attempts/stops-with-collections.patch), `peak` on 4 nodes at 4,000 a second took the nodes' carriers 485 µs a plan, against 578.
+Those are single runs on full cores, in which both still compiled. Reading and writing the collections was about 25 µs of that, so what is left is the cost of any plan.

@@ -128,6 +128,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The three loads, beside release 0.4.0](against-0.4.0.md)
 - [Simulating the whole product, and judging it from outside](simulation.md)
 - [Checking from outside](checking-from-outside.md)
+- [The promises of 0.7.0, and what checks each](promises.md)
 - [An independent check of stored data and operations](checking-stored-data.md)
 - [Stricter judges](stricter-judges.md)
 - [Tests and judges that have changed since 0.6.0](changed-tests.md)

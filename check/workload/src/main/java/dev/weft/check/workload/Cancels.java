@@ -200,7 +200,7 @@ final class Cancels {
                                 List.of(),
                                 session.keys.lounge("warm-up-" + session.load.client() + "-" + number),
                                 List.of(),
-                                true);
+                                System.nanoTime());
             }));
         }
         // A client that is restarted during a fault does without.
@@ -225,9 +225,9 @@ final class Cancels {
                     .toList();
             Lounge lounge = session.keys.lounge(head);
             session.calls(op, couriers, List.of(lounge), sender);
-            boolean looksFirst = delayMillis < 1_000;
+            long earliestNanos = System.nanoTime() + delayMillis * 1_000_000L;
             return () ->
-                    couriers.getFirst().doze(List.copyOf(couriers.subList(1, hops)), lounge, List.of(), looksFirst);
+                    couriers.getFirst().doze(List.copyOf(couriers.subList(1, hops)), lounge, List.of(), earliestNanos);
         }
         Relay last = session.keys.relay(head);
         List<Relay> relays = new ArrayList<>(session.keys.someRelays(hops - 1, random));

@@ -22,10 +22,10 @@ public class Courier {
     }
 
     /** Goes through the others, and {@linkplain Lounge#doze dozes} in the lounge. */
-    Cancels.Report doze(List<Courier> others, Lounge lounge, List<String> trail, boolean looksFirst) {
+    Cancels.Report doze(List<Courier> others, Lounge lounge, List<String> trail, long earliestNanos) {
         List<String> longer = List.copyOf(Errand.extend(trail));
         return others.isEmpty()
-                ? lounge.doze(longer, looksFirst)
-                : others.getFirst().doze(List.copyOf(others.subList(1, others.size())), lounge, longer, looksFirst);
+                ? lounge.doze(longer, earliestNanos)
+                : others.getFirst().doze(List.copyOf(others.subList(1, others.size())), lounge, longer, earliestNanos);
     }
 }

@@ -48,11 +48,16 @@ public class Lounge {
         }
     }
 
-    /** Waits for an interrupt, and then for a while for any more. */
-    synchronized Cancels.Report doze(List<String> nodes, boolean looksFirst) {
+    /**
+     * Waits for an interrupt, and then for a while for any more.
+     *
+     * @param earliestNanos no interrupt is sent before this
+     */
+    synchronized Cancels.Report doze(List<String> nodes, long earliestNanos) {
         Moment arrived = Moment.now();
-        // A look at the status costs the frame a thread, so only some take it.
-        boolean onTheWay = looksFirst && Thread.currentThread().isInterrupted();
+        // A look at the status costs the frame a thread, so it looks only if there may be one.
+        boolean onTheWay =
+                arrived.nanoTime() - earliestNanos > 0 && Thread.currentThread().isInterrupted();
         int raises = 0;
         Moment raised = arrived;
         long until = System.nanoTime() + Cancels.HEAD_LIMIT_MILLIS * 1_000_000L;

@@ -103,6 +103,8 @@ My first version counted the wait at the primary as a search, so a call failed i
 | Hold them while the borrower's writes keep coming | Not built. A thread that loops there looks the same, and a starved node has longer gaps than any limit |
 | **Hold them until the borrower says that it is calm** | Built. An object that cannot move pays a pause of 1.2 s, once |
 
+The search also counted all of a call's wait before its first look. So one that had been in a lobby for 3 s failed at once if its object had left meanwhile. By the code, that alone explains the first run's 63.
+
 A call that its node has not read cannot be named to its origin, so in a large cluster nothing excused it. Any marked node now does, unless a shard has failed over.
 The price: there, short pauses that add up bring their error after 30 s, and not after 4.
 

@@ -47,8 +47,6 @@ class Route extends PendingCall {
     /** The first try has failed. */
     boolean delayed;
 
-    private boolean hasLooked;
-
     /** The {@link Lobby} has seen it. */
     boolean hasMetLobby;
 
@@ -90,6 +88,7 @@ class Route extends PendingCall {
     Route(ThreadSegment segment, Op op, Ref ref, byte[] payload, long nowNanos, int delayMillis) {
         super(ref, nowNanos - delayMillis * Limits.MILLI, segment.pendingCall());
         this.delayed = delayMillis > 0;
+        foundNanos = nowNanos;
         this.segment = segment;
         this.op = op;
         this.payload = payload;
@@ -123,8 +122,8 @@ class Route extends PendingCall {
     /** The time so far was spent with the object, and does not count as searching. */
     final void searchAnew() {
         delayed = false;
-        hasLooked = false;
-        idleMillis = (segment.loop().nanoTime() - sinceNanos) / Limits.MILLI;
+        foundNanos = segment.loop().nanoTime();
+        idleMillis = (foundNanos - sinceNanos) / Limits.MILLI;
     }
 
     /** Its object has gone home before it got in. Returns what stands for its reply. */
@@ -162,12 +161,9 @@ class Route extends PendingCall {
         delayed = true;
     }
 
-    /** Comes before each try to find the owner. */
+    /** Comes before each try to find the owner. The first may follow a long wait for a turn, as any other. */
     final void looks(long now) {
-        if (hasLooked) {
-            idleMillis += Math.max(0, now - foundNanos - LONGEST_GAP_NANOS) / Limits.MILLI;
-        }
-        hasLooked = true;
+        idleMillis += Math.max(0, now - foundNanos - LONGEST_GAP_NANOS) / Limits.MILLI;
         foundNanos = now;
     }
 

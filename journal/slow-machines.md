@@ -70,6 +70,8 @@ All on 3 cores of a busy guest, one run each. Cold code made the calm figures wo
 A slow backup's disk never showed, since two others make the save. A primary's own is waited for until the hedge, whose delay follows that node's usual flush. So each node now times its small commits, from the cut to the end of the sync.
 Large ones are left out, or a shard with large writes would be driven from node to node. Idle disks are left out of the median, or three copies on one busy disk would all look slow.
 
+In one run on 240 machines, 13 of 108 marks were for commits of 20 to 69 ms, against a typical 1, and none for a network. A commit's time includes its writer's wait for a core, so those disks may have been sound.
+
 For the network, each renewal's quickest answer costs nothing to time. The second quickest would see lost packets too, but would mark the nodes of a zone that is far from two controllers.
 A slow network has run only in the simulation, as this guest cannot delay packets. A shard whose own traffic fills a link could still be driven on, once in 5 s. Nobody has tried that.
 

@@ -2,6 +2,7 @@ package dev.weft.thread;
 
 import static dev.weft.thread.LoneNode.ended;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.weft.ThreadFailedError;
 import dev.weft.thread.base.Limits;
@@ -32,7 +33,8 @@ class CutOffTest {
             assertThat(sleeper.isDone()).isFalse();
 
             node.cutOffNanos = Limits.FAULT_TIMEOUT_NANOS;
-            assertThat(ended(sleeper).thrown())
+            assertThatCode(() -> ended(sleeper)).doesNotThrowAnyException();
+            assertThat(sleeper.thrown())
                     .isInstanceOf(ThreadFailedError.class)
                     .hasMessageContaining("has not reached a majority of the controllers");
         }

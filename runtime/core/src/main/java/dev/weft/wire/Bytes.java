@@ -93,6 +93,9 @@ public final class Bytes {
 
     /** As {@code Arrays.copyOfRange}, whose quick form a crowded node's compiler does not use. */
     public static byte[] copy(byte[] bytes, int from, int length) {
+        if (length >= LargeArrays.LEAST_BYTES) {
+            return LargeArrays.copy(bytes, from, length);
+        }
         byte[] copy = new byte[length];
         System.arraycopy(bytes, from, copy, 0, length);
         return copy;

@@ -1,7 +1,6 @@
 package dev.weft.wire;
 
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 
 /** A growing buffer that messages, records and values are written to. Fixed-width numbers are little-endian. */
 public final class Out {
@@ -155,7 +154,7 @@ public final class Out {
         int needed = Math.addExact(size, more);
         // A few bytes nearly always follow a large value, and would double the buffer that it has just filled.
         int roomy = (int) Math.min(Math.max(2L * bytes.length, (long) needed + needed / 64), LARGEST_ARRAY);
-        byte[] larger = Arrays.copyOf(bytes, Math.max(needed, roomy));
+        byte[] larger = LargeArrays.grown(bytes, Math.max(needed, roomy));
         bytes = larger;
         return larger;
     }

@@ -15,9 +15,10 @@ import dev.weft.thread.message.Op;
 import dev.weft.thread.message.Reply;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
+import dev.weft.wire.Bytes;
+import dev.weft.wire.LargeArrays;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -216,7 +217,7 @@ public final class LargeTransfers {
             Sending sending = stream.waiting.element();
             int from = sending.sent;
             sending.sent = Math.min(from + PIECE_BYTES, sending.value.length);
-            byte[] bytes = Arrays.copyOfRange(sending.value, from, sending.sent);
+            byte[] bytes = Bytes.copy(sending.value, from, sending.sent - from);
             local.send(to, Lane.THREADS, new Piece(sending.segment.id, from == 0, bytes));
             stream.piecesSent++;
             stream.untaken++;
@@ -317,8 +318,8 @@ public final class LargeTransfers {
         if (value == null) {
             return Reply.EMPTY;
         }
-        ByteBuffer whole = ByteBuffer.allocate(
-                value.pieces.stream().mapToInt(piece -> piece.length).sum());
+        ByteBuffer whole = ByteBuffer.wrap(LargeArrays.bytes(
+                value.pieces.stream().mapToInt(piece -> piece.length).sum()));
         value.pieces.forEach(whole::put);
         return whole.array();
     }

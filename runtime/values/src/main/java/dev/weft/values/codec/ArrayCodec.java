@@ -6,6 +6,7 @@ import dev.weft.values.format.ValueException;
 import dev.weft.values.reflect.RawMemory;
 import dev.weft.values.reflect.Supertypes;
 import dev.weft.wire.In;
+import dev.weft.wire.LargeArrays;
 import dev.weft.wire.Out;
 import java.lang.reflect.Array;
 import java.util.Objects;
@@ -85,6 +86,9 @@ public final class ArrayCodec extends TypeCodec {
     }
 
     private Object newArray(int bytes) {
+        if (bytes >= LargeArrays.LEAST_BYTES) {
+            return LargeArrays.make(() -> Array.newInstance(component, bytes / width));
+        }
         if (type == long[].class) {
             return new long[bytes / Long.BYTES];
         }

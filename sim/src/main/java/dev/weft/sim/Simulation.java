@@ -74,7 +74,7 @@ final class Simulation {
         this.scenario = scenario;
         this.timeline = timeline;
         workload = new Workload(timeline);
-        bank = new Bank(timeline);
+        bank = new Bank(timeline, workload::isKeptOff);
         errands = new Errands(timeline, bank);
         cluster = new Cluster(
                 timeline,

@@ -35,6 +35,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -53,6 +54,7 @@ public final class Bank {
     private record Running(Stack stack, String name) {}
 
     private final Timeline timeline;
+    private final Predicate<MemberHost> isKeptOff;
     private final Books books;
     private final List<BankApplication.Code> requests = new ArrayList<>();
     private final List<Running> running = new ArrayList<>();
@@ -63,8 +65,10 @@ public final class Bank {
     private boolean hasAudited;
     private long aheadMillis;
 
-    public Bank(Timeline timeline) {
+    /** No thread begins on a member that is kept off, since it would end with that process. */
+    public Bank(Timeline timeline, Predicate<MemberHost> isKeptOff) {
         this.timeline = timeline;
+        this.isKeptOff = isKeptOff;
         this.books = new Books(timeline);
     }
 
@@ -515,7 +519,8 @@ public final class Bank {
     }
 
     void start(String name, Runnable ifFailed, Consumer<Stack> job) {
-        start(timeline.any(members).stack(), name, ifFailed, job);
+        MemberHost origin = timeline.any(members);
+        start(isKeptOff.test(origin) ? null : origin.stack(), name, ifFailed, job);
     }
 
     private void start(@Nullable Stack stack, String name, Runnable ifFailed, Consumer<Stack> job) {

@@ -95,6 +95,10 @@ public final class Workload {
         var _ = isOff ? keptOff.add(member) : keptOff.remove(member);
     }
 
+    public boolean isKeptOff(MemberHost member) {
+        return keptOff.contains(member);
+    }
+
     /** Comes before any plan has run. */
     public void runOneVersion() {
         versions = 1;

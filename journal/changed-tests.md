@@ -64,3 +64,14 @@ A third model, which wrote none of them, read these. It did not read the simulat
 | a transaction's ID, 2 | `CommittedStatesTest` pins the bytes of 1 | the same |
 
 The controllers' log and snapshots have not changed since cb01eca6. Views are packed only on the wire.
+
+## For the release of 0.7.0
+
+No second reader has had these.
+
+| test or judge | change | why |
+| --- | --- | --- |
+| `UnboundedBytesTest` | A third node sends to the one that must refuse. The assertions are the same | Two senders keep to 64 MB, which count as 128 of a budget of 160. So it passed only while garbage made the budget smaller |
+| `CutOffTest` | A sleeper that lives on now fails an assertion, after the same limit | It was an exception, for which its mutant counted as missed |
+| The simulation's `Bank` | Like plans, its threads do not begin on a node that is being rolled | Seed 3124 of `transfers` began one on a process that had just been stopped, and the judge called its failure unexplained |
+| The mutant `forgets-a-decision-early` | `ForgettingTest` catches it | 3,124 seeds of `transfers` did not |

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 /** In each test the application has one large value, and the runtime's copies of it together are four times a heap. */
 @Tag("long")
-@OnCluster(nodes = 3, jvmOptions = "-Xmx256m")
+@OnCluster(nodes = 4, jvmOptions = "-Xmx256m")
 class UnboundedBytesTest {
     private static final int SIZE = 2 << 20;
     private static final int COPIES = 512;
@@ -82,17 +82,17 @@ class UnboundedBytesTest {
         assertThat(Faults.evictions()).isEqualTo(evictions);
     }
 
-    /** Each sender keeps to its own bound, and together they are past the node's. */
+    /** Each sender keeps to its own bound of 32 MB. The node counts each call twice, so three are past its 160 MB, and two are not. */
     @Test
     void argumentsFromManySendersAreRefusedOnceTheNodeIsFull() throws Exception {
         String evictions = Faults.evictions();
-        List<Box> boxes = Box.apart(3);
+        List<Box> boxes = Box.apart(4);
         Box gate = boxes.getFirst();
         Box refusals = boxes.getLast();
         List<LogicalThread<String>> calls = new ArrayList<>();
         synchronized (gate) {
             while (refusals.count() == 0) {
-                Box sender = boxes.get(1 + calls.size() % 2);
+                Box sender = boxes.get(1 + calls.size() % 3);
                 calls.add(Weft.start(() -> sender.call(() -> {
                     String page = Report.TEXT;
                     try {

@@ -75,6 +75,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Leases and evictions](leases.md)
 - [A control plane that does not collapse](control-plane.md)
+- [Four thousand members](tenfold.md)
 - [Slow machines](slow-machines.md)
 - [Links number bytes, not messages](links.md)
 - [Controllers that come back on old disks](controller-recovery.md)

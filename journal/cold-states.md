@@ -111,6 +111,8 @@ Nothing is sent while memory has room and the files are sound. A crowded node te
 
 ## Left
 
+- The first `keys` after a restart of 8 nodes took 87 ms. With a list in each member's warm-up it took 77 ms, beside a tenth of the objects on a starved host, so that gain is not shown. The nodes are asked in turn.
+- A small node [died once](bugs/small-node-dies-in-an-audit.md) while every cold state was being called.
 - A node's objects are still limited by its memory: by arithmetic, to about 3,500,000 with short keys in 384 MB.
 - A value that no copy can read fails its own calls, and also stops its shard from being copied. It cannot be deleted.
 - `weft status` says ready while a node's files are being mended. Only the metric and the log show that.

@@ -54,5 +54,7 @@
 | a last call commits though it has thrown | 5 of HOTKEY. The mutant `last-call-commits-a-throw` alone shows nothing, since a booking has no handler, and is undone before that step |
 | one attempt in 997 leaves its write out | 12 of P5, 10 of TOLD, 7 of CAUSE |
 
-The last was missed, and so was `keeps-a-stale-attempt`, while two clusters shared the cores. **An overloaded node gives nearly every call a thread, so an overloaded check tries the plain path less.**
+`passes-on-without-the-decision` was **not caught** in 12 faults of `lost-tail`. Its window is one save wide, and only the simulation aims at it.
+
+The last row was missed, and so was `keeps-a-stale-attempt`, while two clusters shared the cores. **An overloaded node gives nearly every call a thread, so an overloaded check tries the plain path less.**
 In 40 s on quiet cores one node kept 3,500 attempts and 800 trials of cells, and on crowded ones under 100 in half that time.

@@ -2,9 +2,9 @@ package dev.weft.check.judge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weft.check.record.Event;
 import dev.weft.check.record.Event.Kind;
 import dev.weft.check.record.Event.Outcome;
-import dev.weft.check.record.Event;
 import dev.weft.check.record.Ids;
 import dev.weft.check.record.KilledProcess;
 import dev.weft.check.record.RecordFile;

@@ -70,6 +70,16 @@ class SimulationTest {
     }
 
     @Test
+    void eachRuleOfAnEditMeetsItsRace() throws InterruptedException {
+        assertPasses(6, Scenario.DEATHS_MEET_EDITS);
+        assertPasses(6, Scenario.HOLDER_DIES_DURING_ITS_OFFER);
+        assertPasses(6, Scenario.VERDICT_DIES_WITH_ITS_PRIMARY);
+        assertPasses(6, Scenario.HEAD_MEETS_ITS_HOLD);
+        assertPasses(6, Scenario.HOLDER_NOTIFIES_A_MOVING_WAITER);
+        assertPasses(6, Scenario.ORIGIN_FORGETS_A_DRAINED_NODE);
+    }
+
+    @Test
     void aLargerClusterSurvivesTheLossOfAMachine() {
         assertThat(Simulation.run(0, Scenario.MACHINE_LOSS, 100, null).violation())
                 .isNull();

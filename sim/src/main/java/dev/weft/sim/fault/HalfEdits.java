@@ -15,6 +15,10 @@ import dev.weft.sim.load.Step;
 import dev.weft.sim.load.Workload;
 import dev.weft.sim.world.Host;
 import dev.weft.sim.world.Timeline;
+import dev.weft.thread.edit.EditMessages.Change;
+import dev.weft.thread.edit.EditMessages.Close;
+import dev.weft.thread.move.HoldMessages.Verdict;
+import dev.weft.thread.state.Death;
 import dev.weft.thread.state.ThreadSegment;
 import dev.weft.thread.state.ThreadSegments;
 import dev.weft.wire.In;
@@ -95,6 +99,7 @@ public final class HalfEdits {
 
     private void watch(Stack sender) {
         sender.links.onSend((to, message) -> {
+            checkSender(sender, message);
             if (AIMED_AT.contains(message.getClass().getSimpleName())
                     && timeline.now() > calmUntil
                     && timeline.chance(0.25)) {
@@ -107,6 +112,28 @@ public final class HalfEdits {
                 }
             }
         });
+    }
+
+    /** The order of a lap is free only while these hold. A death that breaks a promise without them needs a rarer chain than these plans have. */
+    private void checkSender(Stack sender, Writable message) {
+        boolean adopts = message instanceof Verdict verdict && verdict.isTaken();
+        boolean passesOn = message instanceof Change || (message instanceof Close close && close.index() == 0);
+        if (!adopts && !passesOn) {
+            return;
+        }
+        for (Part part : parts.getOrDefault(threadOf(message), List.of())) {
+            ThreadSegment segment = part.segment;
+            if (part.stack != sender || segment.member() != sender.membership.self()) {
+                continue;
+            }
+            if (adopts && segment.frame() != null && segment.edits().editors() == null) {
+                timeline.fail("Move", sender + " has taken a hold of " + segment.id + " without opening its edit");
+            }
+            Death death = segment.death();
+            if (passesOn && death != null && death.record() != null) {
+                timeline.fail("Move", sender + " passes on an edit of " + segment.id + ", which it is fencing");
+            }
+        }
     }
 
     private void strike(Stack sender, Stack receiver, List<Part> known) {
@@ -137,7 +164,7 @@ public final class HalfEdits {
                 Fault.BACKLOG, List.of(to.process.host), nanos, () -> to.links.holdThreadsFrom(from.membership.self()));
     }
 
-    private static Runnable giveUp(ThreadSegment segment) {
+    static Runnable giveUp(ThreadSegment segment) {
         segment.loop().execute(() -> {
             if (segment.outcall() != null || segment.heldMonitor() != null || segment.frame() != null) {
                 segment.kill("a script has given it up");

@@ -78,6 +78,10 @@ public final class Scripts {
         return new HalfEdits(cluster, faults, workload);
     }
 
+    public EditRaces editRaces() {
+        return new EditRaces(cluster, faults, workload, this);
+    }
+
     public HoldScripts holds() {
         return new HoldScripts(cluster, faults, workload, this);
     }

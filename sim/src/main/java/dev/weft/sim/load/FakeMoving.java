@@ -59,6 +59,9 @@ final class FakeMoving implements Moving {
 
     @Override
     public Held landHeld(Ref object, byte[] shared, Consumer<Object> bind) {
+        if (workload.heldLoadNanos > 0) {
+            Interpreter.park(stack.process, workload.heldLoadNanos, false);
+        }
         return new Held(FakeApplication.bodyOf(object, shared), () -> {});
     }
 

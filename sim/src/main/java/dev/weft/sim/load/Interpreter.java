@@ -418,7 +418,10 @@ final class Interpreter {
 
     /** Leaves the interrupt status as it would be after sleeping, or computing, that long. */
     private void park(long nanos, boolean interruptible) {
-        Loop loop = place.stack().process;
+        park(place.stack().process, nanos, interruptible);
+    }
+
+    static void park(Loop loop, long nanos, boolean interruptible) {
         Thread thread = Thread.currentThread();
         boolean[] over = {false};
         Loop.Timer timer = loop.schedule(nanos, () -> {

@@ -55,6 +55,9 @@ public final class Workload {
     /** How many versions of the application the nodes have between them. */
     int versions;
 
+    /** How long a primary takes to load an object that comes with its hold. */
+    long heldLoadNanos;
+
     private int due;
     private int succeeded;
 

@@ -24,6 +24,11 @@ final class CodeInReach {
     private CodeInReach() {}
 
     static boolean anyMatch(Class<?> type, Predicate<List<CodeElement>> test) {
+        return anyMatch(type, test, false);
+    }
+
+    /** @param fearsAbstract whether a call counts that gives an object to an abstract method of the application's, whose code is not known */
+    static boolean anyMatch(Class<?> type, Predicate<List<CodeElement>> test, boolean fearsAbstract) {
         ArrayDeque<MethodModel> due = new ArrayDeque<>();
         ClassFiles.chain(type).forEach(model -> due.addAll(model.methods()));
         Set<String> seen = new HashSet<>();
@@ -36,8 +41,15 @@ final class CodeInReach {
                 if (element instanceof InvokeInstruction call
                         && mayTakeValue(call)
                         && seen.add(call.owner().asInternalName() + "." + call.name() + call.type())) {
-                    targets(call, call.owner().asInternalName(), type.getClassLoader())
-                            .forEach(due::add);
+                    List<MethodModel> targets = targets(call, call.owner().asInternalName(), type.getClassLoader())
+                            .toList();
+                    if (fearsAbstract
+                            && takesObjects(call)
+                            && !targets.isEmpty()
+                            && targets.getFirst().code().isEmpty()) {
+                        return true;
+                    }
+                    due.addAll(targets);
                 }
             }
         }
@@ -47,8 +59,11 @@ final class CodeInReach {
     /** An {@code equals} begins by comparing identities, and gives the same answer for a copy. */
     private static boolean mayTakeValue(InvokeInstruction call) {
         return !call.name().equalsString("equals")
-                && (call.opcode() != Opcode.INVOKESTATIC
-                        || call.typeSymbol().parameterList().stream().anyMatch(type -> !type.isPrimitive()));
+                && (call.opcode() != Opcode.INVOKESTATIC || takesObjects(call));
+    }
+
+    private static boolean takesObjects(InvokeInstruction call) {
+        return call.typeSymbol().parameterList().stream().anyMatch(type -> !type.isPrimitive());
     }
 
     /** The method of that class, and those that it inherits or overrides. */

@@ -23,7 +23,7 @@ final class Lookalikes {
         @Override
         protected Boolean computeValue(Class<?> type) {
             return CodeInReach.anyMatch(
-                    type, code -> IntStream.range(1, code.size()).anyMatch(at -> comparesIdentities(code, at)));
+                    type, code -> IntStream.range(1, code.size()).anyMatch(at -> comparesIdentities(code, at)), true);
         }
     };
 

@@ -192,14 +192,17 @@ final class MovingFrames implements Moving {
         }
     }
 
-    /** The holder's frames, but for those that have called the one which took the monitor. They go on only after the hold has ended. */
+    /**
+     * The holder's frames, but for those that have called the one which took the monitor. They go on only after the hold has ended.
+     * If a block elsewhere has taken it, any of them may be older than that.
+     */
     private static List<Frame> inHold(@Nullable ThreadSegment holder, List<Frame> frames, List<Variables> variables) {
         int first = IntStream.range(0, frames.size())
                 .filter(i -> frames.get(i).segment == holder
                         && (methodOf(frames.get(i)).isSynchronized
                                 || variables.get(i).blocks() > 0))
                 .findFirst()
-                .orElse(0);
+                .orElse(frames.size());
         return frames.stream()
                 .skip(first)
                 .filter(frame -> frame.segment == holder)

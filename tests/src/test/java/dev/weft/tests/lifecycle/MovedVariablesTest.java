@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -153,10 +154,44 @@ class MovedVariablesTest {
         }
     }
 
+    interface Matcher {
+        boolean matches(Object one, Object other);
+    }
+
+    static final class ByIdentity implements Matcher {
+        @Override
+        public boolean matches(Object one, Object other) {
+            return isSame(one, other);
+        }
+    }
+
+    @Shared
+    static class Line extends Placed {
+        private final List<Turn> turns = new ArrayList<>();
+
+        String take(Gate gate) throws InterruptedException {
+            Turn mine = new Turn("me");
+            synchronized (this) {
+                turns.add(mine);
+            }
+            gate.pass("line");
+            Matcher matcher = new ByIdentity();
+            synchronized (this) {
+                return matcher.matches(turns.getFirst(), mine) ? "matched" : "not matched";
+            }
+        }
+    }
+
     @Shared
     static class Relay extends Placed {
         int callBack(Counter counter, Gate gate) throws InterruptedException {
             return counter.inner(gate);
+        }
+
+        int holdAndPass(Counter counter, Gate gate) throws InterruptedException {
+            synchronized (counter) {
+                return gate.pass("block");
+            }
         }
     }
 
@@ -198,12 +233,16 @@ class MovedVariablesTest {
             return orders.size() + " " + notes.size();
         }
 
-        String outer(Relay relay, Gate gate) throws InterruptedException {
+        String outer(Relay relay, Gate gate, boolean isHeldThere) throws InterruptedException {
             Order mine = new Order();
             synchronized (this) {
                 orders.add(mine);
             }
-            relay.callBack(this, gate);
+            if (isHeldThere) {
+                relay.holdAndPass(this, gate);
+            } else {
+                relay.callBack(this, gate);
+            }
             synchronized (this) {
                 orders.remove(mine);
                 return orders.size() + " left";
@@ -279,6 +318,8 @@ class MovedVariablesTest {
         Queue queue = where(Queue.class, true);
         Counter counter = where(Counter.class, true);
         Relay relay = where(Relay.class, false);
+        Counter held = where(Counter.class, true);
+        Line line = where(Line.class, true);
         List<LogicalThread<String>> threads = List.of(
                 waitingAt(gate, () -> offices.get(0).enlist(gate, new Turn("me"))),
                 waitingAt(gate, () -> offices.get(1).sumArray(gate)),
@@ -289,7 +330,9 @@ class MovedVariablesTest {
                 waitingAt(gate, () -> rota.take(gate)),
                 waitingAt(gate, () -> shelf.takeFirst(gate)),
                 waitingAt(gate, () -> queue.take(gate)),
-                waitingAt(gate, () -> counter.outer(relay, gate)));
+                waitingAt(gate, () -> counter.outer(relay, gate, false)),
+                waitingAt(gate, () -> held.outer(relay, gate, true)),
+                waitingAt(gate, () -> line.take(gate)));
 
         CompletableFuture<String> drain =
                 CompletableFuture.supplyAsync(() -> Faults.weft("drain --deadline 120 " + DRAINED));
@@ -299,7 +342,11 @@ class MovedVariablesTest {
 
         List<String> answers = new ArrayList<>();
         for (LogicalThread<String> thread : threads) {
-            answers.add(thread.join());
+            try {
+                answers.add(thread.join());
+            } catch (ExecutionException e) {
+                answers.add(String.valueOf(e.getCause()));
+            }
         }
         drain.join();
         Faults.weft("drain --cancel " + DRAINED);
@@ -314,7 +361,9 @@ class MovedVariablesTest {
                         "my turn",
                         "left [b]",
                         "first",
-                        "0 left");
+                        "0 left",
+                        "0 left",
+                        "matched");
     }
 
     @Test

@@ -113,7 +113,7 @@ public final class Resumptions {
         ThreadSegment segment = call.segment;
         Frame frame = enter(call);
         Landing landing = request.awaited() instanceof Waiting ? landingOf(frame, request.term()) : null;
-        if (landing == null) {
+        if (landing == null || !landing.isGuarded()) {
             requireSameObject(frame, request);
         }
         Ref callee = request.awaited() instanceof Outcome outcome ? outcome.callee() : null;

@@ -41,6 +41,11 @@ public final class Landing {
         holder = holding;
     }
 
+    /** Whether the monitor has been kept since the loan ended, so that nobody can have deleted the object. */
+    public boolean isGuarded() {
+        return holder != null;
+    }
+
     public int missing() {
         return missing;
     }

@@ -87,6 +87,8 @@ final class Landings {
         ThreadSegment usher = origin.startInternal(segment -> usher(segment, landing));
         if (monitors.take(usher, resident)) {
             landing.setUsher(usher, usher);
+        } else {
+            lives.mark(shard, ref, term); // another thread may get the monitor first, and delete the object
         }
     }
 
@@ -115,7 +117,7 @@ final class Landings {
             blocks.enter(usher, landing.resident.ref);
             try {
                 usher.await(new Patience(usher, landing));
-                if (landing.missing() > 0) {
+                if (landing.missing() > 0 && landing.isGuarded()) {
                     lives.mark(usher, landing.resident, landing.term);
                 }
             } finally {

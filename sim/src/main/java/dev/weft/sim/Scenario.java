@@ -93,6 +93,7 @@ enum Scenario {
     HEAD_MEETS_ITS_HOLD(5, scripts -> scripts.editRaces().headMeetsItsHold()),
     HOLDER_NOTIFIES_A_MOVING_WAITER(5, scripts -> scripts.editRaces().holderNotifiesAMovingWaiter()),
     ORIGIN_FORGETS_A_DRAINED_NODE(5, scripts -> scripts.editRaces().originForgetsADrainedNode()),
+    SUSPECTED_HOLDER_MOVES(5, scripts -> scripts.editRaces().suspectedHolderMoves()),
     FAULTS_MEET_COMMITS(5, scripts -> scripts.commits().faultsMeetCommits()),
     SHORT_LAPSE(40, Scripts::shortLapse),
     CONTROLLERS_FREEZE(12, scripts -> scripts.lapses().controllersFreeze()),

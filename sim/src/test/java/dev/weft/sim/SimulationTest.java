@@ -77,6 +77,7 @@ class SimulationTest {
         assertPasses(6, Scenario.HEAD_MEETS_ITS_HOLD);
         assertPasses(6, Scenario.HOLDER_NOTIFIES_A_MOVING_WAITER);
         assertPasses(6, Scenario.ORIGIN_FORGETS_A_DRAINED_NODE);
+        assertPasses(6, Scenario.SUSPECTED_HOLDER_MOVES);
     }
 
     @Test

@@ -58,8 +58,7 @@ final class CodeInReach {
 
     /** An {@code equals} begins by comparing identities, and gives the same answer for a copy. */
     private static boolean mayTakeValue(InvokeInstruction call) {
-        return !call.name().equalsString("equals")
-                && (call.opcode() != Opcode.INVOKESTATIC || takesObjects(call));
+        return !call.name().equalsString("equals") && (call.opcode() != Opcode.INVOKESTATIC || takesObjects(call));
     }
 
     private static boolean takesObjects(InvokeInstruction call) {

@@ -124,13 +124,31 @@ public final class EditRaces {
     /** The thread is at rest when it leaves the drained node. Its origin must stop asking whether that is alive. */
     public void originForgetsADrainedNode() {
         faults.after(START_NANOS - 5 * SECOND, () -> {
-            Ref held = workload.lockedObjects().stream()
-                    .filter(ref -> scripts.owner(ref) != scripts.owner(gate))
-                    .findFirst()
-                    .orElseThrow();
-            holders.holdAndSleepIn(held, gate, 25 * SECOND, client);
+            Ref held = lockAwayFromGate();
+            holders.holdAndSleepIn(held, MILLI, gate, 25 * SECOND, client);
             drain(held, 6 * SECOND, "Change", (mover, _) -> faults.after(8 * SECOND, () -> expectNoPing(mover)));
         });
+    }
+
+    /** The holder's voucher lapses while its origin stands still, so its frame is suspected for a moment. It must move all the same. */
+    public void suspectedHolderMoves() {
+        faults.after(START_NANOS - 10 * SECOND, () -> {
+            Ref held = lockAwayFromGate();
+            holders.holdAndSleepIn(held, 8 * SECOND, gate, 20 * SECOND, client);
+            Stack node = Scripts.stack(scripts.owner(held));
+            faults.after(2 * SECOND, () -> scripts.pause(client, 2_400 * MILLI));
+            faults.after(
+                    4_400 * MILLI,
+                    () -> faults.strike(Fault.BACKLOG, List.of(node.process.host), 1_200 * MILLI, node.links::hold));
+            drain(held, 12 * SECOND, "Verdict", (_, _) -> {});
+        });
+    }
+
+    private Ref lockAwayFromGate() {
+        return workload.lockedObjects().stream()
+                .filter(ref -> scripts.owner(ref) != scripts.owner(gate))
+                .findFirst()
+                .orElseThrow();
     }
 
     private void expectNoPing(Stack drained) {

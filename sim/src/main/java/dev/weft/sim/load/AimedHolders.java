@@ -39,11 +39,13 @@ public final class AimedHolders {
         });
     }
 
-    /** It writes in a synchronized method, and from there calls an object in which it sleeps. */
-    public Plan holdAndSleepIn(Ref held, Ref callee, long nanos, MemberHost origin) {
-        return start(
-                origin,
-                root -> write(root, held).add(Kind.VISIT, indexOf(callee)).add(Kind.SLEEP, -1).nanos = nanos);
+    /** From a synchronized method it calls an object. That calls back to compute, and then sleeps. */
+    public Plan holdAndSleepIn(Ref held, long computeNanos, Ref callee, long sleepNanos, MemberHost origin) {
+        return start(origin, root -> {
+            Step visit = write(root, held).add(Kind.VISIT, indexOf(callee));
+            write(visit, held).add(Kind.COMPUTE, -1).nanos = computeNanos;
+            visit.add(Kind.SLEEP, -1).nanos = sleepNanos;
+        });
     }
 
     public Plan await(Ref gate, MemberHost origin) {

@@ -203,7 +203,10 @@ public final class Frame extends FrameStack {
 
     /** Whether something knows the paused call by its Java thread, as the write barrier does for one that is watched. */
     public boolean isTiedToThread() {
-        return saves().log() != null || updates().innermost() != null || tasks != null || failure != null;
+        return saves().log() != null
+                || updates().innermost() != null
+                || tasks != null
+                || (failure != null && !FrameFailure.isAcquitted(this));
     }
 
     // The monitor

@@ -76,6 +76,11 @@ public final class FrameFailure {
         return part != null && part.suspected;
     }
 
+    /** Whether nothing is left of a suspicion, as after a voucher that came late. The frame may then unwind and move as any other. */
+    static boolean isAcquitted(Frame frame) {
+        return !mayHaveFailed(frame) && !frame.isDead() && !frame.failure().cutShort;
+    }
+
     /** Whether the caller may have the call's error. Unlike a suspicion, this outlasts a dead call. Needs no lock. */
     public static boolean mayHaveFailed(Frame call) {
         return isSuspected(call) || call.failure().leftDead;

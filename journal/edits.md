@@ -43,7 +43,7 @@ The costs are samples of about 4 ms, in one run before and one after. No change 
 
 The drain went from 17.9 to 12.5 s. With the quick compiler alone, which leaves the cores some room, it takes 5.9 s, and the holds' moves 2.7 s of that.
 Others' p99 is then 17 ms before, 50 to 60 ms while the holds move, and 460 to 730 ms in the 1.5 s of the hand-overs and the copies. So the moves are not what hurts most.
-That time has the hand-overs' rounds through the controllers, the copies, and the start of the command's JVM. Which of them counts has not been found out, and needs free cores.
+[That is mostly waiting for cores](moving.md#under-the-peak).
 
 At 4,000 nodes a drain costs each receiver one look at its few kinds of loan for each view. Nothing in a move looks at all members.
 
@@ -62,6 +62,16 @@ At 4,000 nodes a drain costs each receiver one look at its few kinds of loan for
 - A frame in `Weft.within` cannot unwind, since the runtime's code and a lambda are on its stack. Nor can a lambda move that has captured its object or a changeable value.
 - A waiter inside a block that runs elsewhere does not move. If it died on its way, its handlers could not get the monitor back.
 - `weft stack` does not show the stubs that a keeper has.
-- The simulation catches six mutants of these rules. It missed eight more, in 60 to 250 seeds each. A lap takes a millisecond, so `deaths_meet_edits` holds its messages up, and keeps the head running and deaf.
-  That catches the loss of fencing among all editors, in 6 seeds of 30. Six others passed 24 to 45 seeds of it, and the wait for co-waiters was not tried. So these rules still rest on argument: a dead editor's ending the lap,
-  opening the edit with an adoption, waiting for the verdict before a fence, discarding after a lost primary, the head's wait for the close, the wait for co-waiters, and the report to the origin.
+
+## Rules that random faults did not test
+
+The simulation missed eight mutants, in 60 to 250 seeds each. A lap takes a millisecond, so `deaths_meet_edits` holds its messages up, which caught the loss of fencing among all editors.
+The other seven each needed one shape of thread and one delay (`EditRaces`). No rule was needless enough to delete.
+
+| without | caught as |
+| --- | --- |
+| discarding after a lost primary | a lost write: one without the monitor, which a queued thread overwrote from the stale copy |
+| the wait for co-waiters | a lost notification |
+| waiting for the verdict before a fence | a monitor that is free while it is on offer. That needs a slow load, since the notice of death follows the offer on its link |
+| the report to the origin | an origin that watches the drained node for good. Earlier scenarios hid that, since the head moved too and reported anew |
+| a dead editor's ending the lap; opening the edit with an adoption; the head's wait for the close | **only a check of the rule itself.** No seed has shown a broken promise without them |

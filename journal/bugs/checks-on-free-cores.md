@@ -34,7 +34,20 @@ Beside a build on the same cores, 90 such freezes gave two probes of 5.5 s. Both
 ## Drains wait for their deadline
 
 In `weft check --nodes 6 --faults drain,roll,crash-in-drain --seed 5 --seconds 180`, drains reached their deadline, and 319 threads failed that no fault explains. Nothing was lost, wrong or late.
-The workload has frames that cannot move, and they follow each other for ever. The judge now excuses the threads that the drain names at its deadline, but never a plan, a probe or a waiter that can move.
+
+The frames were not in `within`, which only its clients use. Most had called through `Errand.via`, a helper that cannot unwind. Others slept, or were started on the node.
+New ones kept coming, and only an object's oldest was failed at the deadline. So such an object never left, and 3 s later every thread on the node failed.
+
+Now all such frames are failed first and named, and the judge excuses only those, but never a plan, a probe or a waiter that can move. None of them has been made to move: that needs every helper woven to unwind.
+
+That command has not been seen to pass. One run on four full cores, with `--rate 100 --live 600`, had eight faults:
+
+| drains | what failed |
+| --- | --- |
+| the first three, with a backlog from the cold start | over 600 plans. They queued at `synchronized (this)`, where a frame cannot unwind, faster than the gate let the queue empty |
+| the three later ones | named threads, and one hold whose search for its object took 3 s |
+
+It also had 13 [spurious wake-ups](moving.md#open), and much was late. A block on `this` as a place to unwind would cure the first row.
 
 ## The check cuts itself short
 

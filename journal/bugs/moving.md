@@ -22,10 +22,18 @@ A loop over a map's values or entries now moves as the map and its position.
 | A deploy after an abandoned roll skipped the machines that were done | The notes had no date and no command | They count for the same command, for an hour |
 | A stub went on in an object that was made anew | [See there](../moving.md#an-object-that-is-made-anew) | It fails |
 
+## Suspicions that were settled
+
+| what | shown by | now |
+| --- | --- | --- |
+| A record that an interface's method compared by `==` was copied, so the answer was wrong | `MovedVariablesTest` | A frame with such a part stays if its class gives objects to an abstract method of the application's |
+| A frame that was older than a remote block of its own thread failed as it was resumed | the same | It stays. So does a younger one with a part, since nothing tells them apart |
+| An usher that could not take the monitor at once wrote its life mark later, perhaps into a new object | **no test**; it needs a stuck thread, a move and a deletion within a moment | The mark is written at once, and those waiters are checked against it |
+| A frame whose voucher had once come late never moved. Under `peak` that held one drain of a few until its deadline | `suspected_holder_moves` | An acquitted frame is as any other |
+
 ## Open
 
-- `CodeInReach` does not find an override that is only called through its supertype. A record that only such a method compares by `==` is still copied.
+- `CodeInReach` does not find the override of a method that has code. A record that only such an override compares by `==` is still copied.
 - A moved loop over a set or a queue throws no `ConcurrentModificationException`. Nor does one over a list that changes while the frame is a stub. Java does not promise one either.
-- By the code: an usher that could not take the monitor at once, beside a stuck thread, writes its life mark later. If the object was deleted in between, a late waiter goes on in the new one.
-- A waiter that comes after the usher has given up fails if it has a part in a variable, since the berth is closed.
-- A frame that is older than a remote block of its own thread on the same object counts as inside that hold. With a part in a variable, it fails as it is resumed.
+- A waiter that comes after the usher has given up has a spurious wake-up, or fails if it has a part in a variable. `weft check` saw 13 such wake-ups among 10,500 waits, on full cores. That lateness caused them is a guess.
+- A frame of a class that is not plain keeps its Java thread once it has been suspected while it ran. So it stays.

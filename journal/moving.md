@@ -37,6 +37,7 @@ Some plans were answered at once, and gave the latencies. The machine's other co
 
 **The goal of twice the usual p99 is missed, and 5 s is held only with some room on the cores.** A roll of six nodes with no restarts took 22 s, and failed nothing.
 Two nodes that were added left no loan after 22 s, but 42 plans failed: the new nodes were 800 ms behind, and searches for quotes reached their 3 s. Every counter was right.
+A call's wait in a lobby had counted as searching. That is mended, but the run has not been repeated.
 
 A trace of each node's events showed where the time went. The changes were timed only together.
 

@@ -99,6 +99,8 @@ class CrowdedObjectTest {
             while (ran.get() == 0) {
                 node.awaitTicks(1);
             }
+            // A saver is never suspended, so the first thread must have left its carrier before it is made one.
+            awaitCount(node, resident -> resident.frames.unsettled().size(), 0);
             node.underLock(wiring -> Snapshots.claim(wiring.segments.get(first.thread()), resident(wiring)));
 
             List<Outcome> calls = Stream.generate(node::call).limit(CROWD).toList();

@@ -10,6 +10,7 @@ import dev.weft.tests.harness.TestCluster;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +38,7 @@ class PlainExampleTest {
     }
 
     @Test
+    @ResourceLock("the one session of this JVM")
     void itRuns() throws InterruptedException {
         try (var _ = Weft.runInProcess()) {
             Weft.get(Stock.class, "Kiel").add("rope", 3);

@@ -21,10 +21,12 @@ import java.util.List;
 import java.util.concurrent.TimeoutException;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.ResourceLock;
 
 /** Submissions with no cluster, where a test can also move the clock. */
 class InProcessSubmissionsTest {
     @Test
+    @ResourceLock("the one session of this JVM")
     void withoutTheAgent() throws Exception {
         try (TestSession session = Weft.runInProcess()) {
             Everywhere.check();

@@ -27,6 +27,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.ResourceLock;
 
 /** Timers, the hook, retries and planned failures, with no cluster. */
 class InProcessTimersTest {
@@ -37,6 +38,7 @@ class InProcessTimersTest {
     }
 
     @Test
+    @ResourceLock("the one session of this JVM")
     void withoutTheAgent() throws InterruptedException {
         try (TestSession session = Weft.runInProcess()) {
             timePasses(session);

@@ -39,3 +39,15 @@ tries the way back, as a drain hands shards from new nodes to old ones: `int` to
 
 A local cluster kept one copy of the application and replaced it in place. A node that runs a folder of classes reads
 them as it goes, so it would have mixed two versions. Each version now has its own folder until the roll is over.
+
+## The commands' times, on an early release
+
+One run with 2,000,000 objects (a 252 MB file), on 20 cores of an AMD EPYC that other work kept overloaded. Times include
+the command's start.
+
+| command | cluster | time |
+| --- | --- | --- |
+| `backup` | 4 nodes, 32 shards | 9.9 s |
+| `check-app --beside` | the same | 11.8 s |
+| `restore` | 3 nodes, 20 shards | 20.0 s |
+| the steps for one machine, with a client reading | the same, one node a machine | 20 to 27 s |

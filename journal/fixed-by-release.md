@@ -2,6 +2,72 @@
 
 The [changelog](../CHANGELOG.md) has the upgrade steps. Most of these bugs have a note in [`bugs/`](bugs).
 
+## 0.7.0
+
+The changelog has the new features and the fixes. These are the changes to existing ones.
+
+**Few cores**
+
+- On a machine with more nodes than cores, each busy member [keeps its loop on one core](../docs/internals/scheduling.md#the-jvm), which shortens calls. Such a JVM counts its processors once, at its start.
+- Nodes send their routine reports together, and a thread on a busy node seldom stops on its way for a save. So a plan takes less CPU, and the slowest end sooner.
+- A method of a plain class [needs no thread](../docs/internals/brief-visits.md) to hold its monitor across a call, to be called back or to wait.
+- Such calls [use their working objects again](../docs/internals/brief-visits.md#what-is-used-again), so a node under the planner's load makes a quarter less garbage.
+
+**Busy locks**
+
+- A thread that holds a busy monitor across calls is sent and received ahead of other threads' batches. So such a monitor passes on sooner, above all on busy nodes.
+
+**Transactions**
+
+- A transaction that uses a busy object [last](../docs/transactions.md#cost) commits on that object's node, and shares its saves with the others. Any other keeps its monitors through one save, not two.
+
+**Code that computes**
+
+- Calls that compute for long beside others that do now rank below a node's short calls, its log and its sockets. A platform thread that such a call starts keeps that rank. Where cores are short, fewer of them run at a time.
+
+**Plain classes**
+
+- `weft check-app --plain [--json]` proves which shared classes are [plain](../docs/plain-classes.md), and names the lines that stand in the way of the others. It replaces the warnings about fields and tasks.
+- A read of a [large plain object](../docs/plain-classes.md#large-objects) saves nothing, and a change saves only itself, also in a transaction. Such an object takes more memory. Its state, and every backup, has [format 4](../docs/formats.md).
+- A log line or a static counter no longer slows its object, and any other outside step slows a plain object only while it lasts. A line is now [logged by another thread](../docs/plain-classes.md#logging-counting-and-other-outside-steps),
+  with the MDC but none of your own thread-locals, and with changeable arguments as their text.
+
+**Deploys**
+
+- Threads move with their objects, so a drain or a roll fails only [those that cannot](../docs/upgrades-and-backups.md#threads-that-cannot-move). `weft drain` names them at once, and prints the ID of each that it fails. `check-app --beside` lists the edited methods in which they could be parked. A node that is taken back gets the copies that it had.
+- `weft roll --exec COMMAND` deploys to a fleet, several machines at a time. `weft drain`, and `weft status --machine NAME`, wait only for the shards of their own nodes.
+
+**Slow machines**
+
+- A node that is [slow, or has fallen behind](../docs/operations.md#a-node-is-slow), is noticed in seconds and relieved of its work, and gets it back once it is well. So is one with a slow disk or network. Calls to its hot objects wait elsewhere until those have left it.
+  Both `status` commands have `"slow"` and `"behind"`, and `weft slow --by node`, new metrics and the page show how long calls wait on each node.
+- The page lists a long queue in its true order, and a queue whose key has a line break. It escapes hidden characters in states and names, tells like names apart, and keeps its place through a reload.
+  A client that is only joining makes no answer partial, and `--minutes` lists no older call.
+
+**Checking**
+
+- `weft check` also judges plain classes, large states and transactions on hot objects. `--cold N` keeps states on disk, `--faults stutter` slows a node, and `--faults all` names every fault.
+
+**Large clusters**
+
+- A frame that only computes on the answer of its last call now leaves its node with that call. A chain of such calls returns in one hop, and no longer fails with the nodes that it has passed.
+  `weft stack` and the methods' times show such a frame on the node where its call ends. See the [guarantees](../docs/guarantees.md#what-callers-see).
+- The controllers no longer tell every member of every shard's saves and rates. At 400 nodes that took 100 MB a second.
+- Leases are renewed and granted on a thread and a connection of their own, so a busy process keeps its lease. A member has two connections to each controller, on the same port.
+- Slow or absent controllers cost a pause. No member joins again for that, and threads that sleep or wait live on.
+- The controllers pace views, joins and evictions for broken links, and log their load.
+- Reading every machine's metrics at once no longer stalls the controllers, and load alone does not move their lead.
+- After a tenth of the nodes are lost, repairs wait for them to return. A node that joins a large cluster connects to the others before it is given shards to lead.
+- A node's loss among hundreds of thousands of waiting threads, or a mass cancel, no longer stops the cluster or evicts other members.
+- The calls that wait at an overloaded node no longer slow it, however many they are, and its other objects go ahead of a hot one. If its waiting calls fill its memory, more get a `RefusedError`.
+- `isAlive` and `interrupt` throw `ThreadFailedError` after 4 s if neither the thread's process nor the controllers answer. They waited for as long as that lasted.
+- A node that is slow but runs hands its shards over, and is no longer evicted as frozen.
+- An object that was on loan to a lost node is served while a dead thread is stuck in a handler. Only its locks wait for that thread.
+- Controllers carry 4,000 members. Thousands can dial one at once, all controllers share a large change of the view, and one that restarts catches up in seconds.
+  A machine's `/readyz` and `/metrics` no longer fetch the whole cluster's status.
+- A member that joins again keeps its connections, and a busy one is no longer evicted for a broken link.
+- A process that leaves the cluster just as one of its connections is being made again no longer ends a healthy member.
+
 ## 0.6.0
 
 **Fixed**

@@ -56,7 +56,8 @@ public final class TestInstallation implements BeforeAllCallback {
             Files.copy(jar, home.resolve("lib").resolve(jar.getFileName()));
         }
         // Processes then start from the cache of classes, as a user's do. A few chosen tests would not repay making it.
-        if (System.getProperty("test") == null) {
+        String chosen = System.getProperty("test");
+        if (chosen == null || chosen.startsWith("!")) {
             Command.weft("prepare").awaitSuccess();
         }
     }

@@ -27,7 +27,7 @@ class FixturesTest {
     private static final Path APP = TestApps.of(FixturesTest.class);
 
     /** These releases' states need no migration. */
-    private static final List<String> WITH_TODAYS_STATES = List.of("0.5.0", "0.6.0");
+    private static final List<String> WITH_TODAYS_STATES = List.of("0.5.0", "0.6.0", "0.7.0");
 
     @TempDir
     Path dir;
@@ -42,7 +42,8 @@ class FixturesTest {
         "cluster-0.4.0,true",
         "cluster-0.4.0-final,true",
         "cluster-0.5.0,true",
-        "cluster-0.6.0,true"
+        "cluster-0.6.0,true",
+        "cluster-0.7.0,true"
     })
     void opensTheFolderOfACluster(String name, boolean hasTimers) throws Exception {
         unpack(name);
@@ -65,7 +66,8 @@ class FixturesTest {
         "backup-0.4.0,true",
         "backup-0.4.0-final,true",
         "backup-0.5.0,true",
-        "backup-0.6.0,true"
+        "backup-0.6.0,true",
+        "backup-0.7.0,true"
     })
     void restoresABackup(String name, boolean hasTimers) throws Exception {
         try (LocalCluster _ = up(1)) {

@@ -28,7 +28,6 @@ class TimerOwnerTest {
         }
     }
 
-    /** stress/07 */
     @Test
     void theCancelledTimersOfALivingThreadShareOneWakeUpWhichLapses() {
         World world = new World(new Random(0));

@@ -349,7 +349,6 @@ class AppJsonTest {
         assertThat(AppJson.write(read(type, json))).isEqualTo(json);
     }
 
-    /** Shows clients/03, clients/04 and clients/05. */
     @Test
     void aResultThatJsonCannotHoldIsAnErrorOfACallThatSucceeded() {
         Leg route = null;
@@ -395,14 +394,13 @@ class AppJsonTest {
         }
     }
 
-    /** Shows connect3/04. This module is compiled with the names of parameters, as Spring Boot's projects are. */
+    /** This module is compiled with the names of parameters, as Spring Boot's projects are. */
     @Test
     void anArgumentIsMadeByItsNoArgumentConstructor() {
         Line line = (Line) AppJson.read("{\"cents\":250}", AppJson.MAPPER.constructType(Line.class));
         assertThat(List.of(line.quantity, line.cents)).containsExactly(1, 250L);
     }
 
-    /** Shows connect3/04. */
     @Test
     void aConstructorsPrimitiveIsNotMadeUp() {
         assertThatThrownBy(() -> AppJson.read("{\"from\":2}", AppJson.MAPPER.constructType(Span.class)))
@@ -428,7 +426,6 @@ class AppJsonTest {
         private static final long serialVersionUID = 1;
     }
 
-    /** Shows connect3/05. */
     @Test
     void aResultWhoseDataJacksonWouldLeaveOutIsRefused() {
         assertThat(returned(new Bag())).contains("resultError");
@@ -436,7 +433,6 @@ class AppJsonTest {
         assertThat(returned(new Names())).contains("\"result\":[]");
     }
 
-    /** Shows clients/05, which is review/04. */
     @Test
     void aResultBeyondWhatJacksonReadsIsGivenWhole() {
         BigInteger large = BigInteger.TEN.pow(1_500);

@@ -89,7 +89,6 @@ class HttpListenerTest {
         assertThat(answer(send(request("/other", "", 0)))).endsWith("/other 0");
     }
 
-    /** Shows network/01. */
     @Test
     void unfinishedHeadsAreBoundedOneByOneAndTogether() throws IOException {
         listen(10_000, LONG, LONG);
@@ -128,7 +127,6 @@ class HttpListenerTest {
         assertThat(answer(probe)).endsWith("/ready 0");
     }
 
-    /** Shows network/02. */
     @Test
     void aCallerThatDoesNotReadIsClosedAndDelaysNobody() throws IOException {
         listen(10_000, LONG, SHORT);

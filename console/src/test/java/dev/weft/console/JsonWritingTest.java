@@ -174,7 +174,7 @@ class JsonWritingTest {
         assertThat(AppJson.write(Date.from(Instant.parse(date)))).isEqualTo('"' + date + '"');
     }
 
-    /** client4/04. Kotlin's {@code override val} makes such a pair of fields. */
+    /** Kotlin's {@code override val} makes such a pair of fields. */
     @Test
     void aHiddenFieldWithTheSameValueLosesNothing() {
         Parcel parcel = new Parcel();

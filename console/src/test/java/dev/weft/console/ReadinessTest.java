@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ReadinessTest {
-    /** Shows tools5/08. */
     @Test
     void aClusterServesWithoutAControllerButNotDuringARestore() {
         assertThat(servesThough("controller-1 does not answer")).isTrue();

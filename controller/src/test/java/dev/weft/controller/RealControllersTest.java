@@ -286,7 +286,6 @@ class RealControllersTest {
         assertThat(awaitSettled().members().getFirst().draining()).isTrue();
     }
 
-    /** Shows tools4/01. */
     @Test
     void aControllerThatDiesWhileItCatchesUpGetsItsVoteBackThoughTheLogNeverRests() {
         int follower = (awaitSettled().leader() + 1) % 3;

@@ -129,14 +129,12 @@ class SimulationTest {
         assertPasses(12, Scenario.CALL_ARRIVES_PAST_A_LOSS);
     }
 
-    /** history/01 */
     @Test
     void deadWaitersRunTheirHandlersAlone() throws InterruptedException {
         assertPasses(30, Scenario.WAITERS_LOSE_THE_MONITOR);
         assertPasses(30, Scenario.WAITERS_LOSE_A_MIDDLE);
     }
 
-    /** history/05 */
     @Test
     void aHeadThatOutlivesItsErrorOverwritesNothing() throws InterruptedException {
         assertPasses(20, Scenario.HEAD_OUTLIVES_ITS_ERROR);
@@ -194,13 +192,11 @@ class SimulationTest {
         assertPasses(10, Scenario.ORIGIN_IS_KEPT_OUT);
     }
 
-    /** history/12 */
     @Test
     void aThreadThatWasSaidNotToBeAliveDoesNotSucceed() throws InterruptedException {
         assertPasses(10, Scenario.ORIGIN_CUT_OFF);
     }
 
-    /** history/03 */
     @Test
     void aWaiterIsWokenWhenAnUndoingGivesItsPermitBack() throws InterruptedException {
         assertPasses(10, Scenario.PERMIT_COMES_BACK);
@@ -270,7 +266,6 @@ class SimulationTest {
         assertPasses(6, Scenario.SLOW_LINK);
     }
 
-    /** history/11 */
     @Test
     void aLoopOfCallsToANodeThatKeepsFreezingFailsInTime() throws InterruptedException {
         assertPasses(12, Scenario.STUTTERING_CALLEE);

@@ -22,7 +22,6 @@ class TraceContextTest {
         }
     }
 
-    /** Shows connect/04. */
     @Test
     void baggageThatNoHeaderCouldHoldTravelsWhole() {
         BaggageBuilder builder = Baggage.builder()

@@ -91,7 +91,7 @@ class ClassEvolutionTest {
                 public String toString() { return order.toString(); }
             }
             @Shared static class Coded implements Runnable {
-                final String code = UUID.randomUUID().toString(); // state/13
+                final String code = UUID.randomUUID().toString();
                 public void run() {}
                 public String toString() { return code; }
             }

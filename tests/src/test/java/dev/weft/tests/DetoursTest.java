@@ -291,7 +291,6 @@ class DetoursTest {
         });
     }
 
-    /** recheck/24 */
     @Test
     void aWriteStaysWhateverItsTaskDoesNext() {
         LogicalThread<?> sleeper = sleeper();

@@ -167,7 +167,6 @@ class EmbeddedTest {
         }
     }
 
-    /** clients/08, clients/10, history/04 */
     @Test
     void aClosedSessionsThreadsFailCleanUpAndKeepTheirLocksUntilTheyAreOut() throws Exception {
         try (Command connected = client(
@@ -240,7 +239,6 @@ class EmbeddedTest {
         }
     }
 
-    /** Shows connect4/04. */
     @Test
     void aClosedSessionLeavesTheHeap() throws Exception {
         try (Command client = client(List.of(weftAgent(), "-Xmx160m"), ManySessions.class, List.of())) {
@@ -248,7 +246,6 @@ class EmbeddedTest {
         }
     }
 
-    /** Shows clients/11. */
     @Test
     void runsBesideJacocoInEitherOrder() throws Exception {
         String jacoco =
@@ -260,7 +257,7 @@ class EmbeddedTest {
         }
     }
 
-    /** Shows connect3/11. Mockito has Byte Buddy write the class again from this description, and the JVM refuses another shape. */
+    /** Mockito has Byte Buddy write the class again from this description, and the JVM refuses another shape. */
     @Test
     void byteBuddySeesASharedClassAsItIs() throws Exception {
         try (Command client = client(List.of(weftAgent()), Mocker.class, List.of(TypeDescription.class))) {

@@ -215,7 +215,6 @@ class FailedLockUsersTest {
         }
     }
 
-    /** core4/01 */
     @Test
     void aFailedCallersPermitsComeBackOnceAndOnlyAfterItsTasks() throws Exception {
         for (Handover way : EnumSet.complementOf(EnumSet.of(Handover.NOT_AT_ALL))) {
@@ -264,7 +263,6 @@ class FailedLockUsersTest {
         assertBothComeBackOnce(kind, cranes, gate, Victim.start(() -> cranes.liftWithReadyTasks(kind, gate)));
     }
 
-    /** core5/04 */
     @Test
     void alsoIfItMadeItsTasksBeforeItTookThePermits() throws Exception {
         assertBothComeBackOnce(Ready.THREAD);
@@ -277,7 +275,6 @@ class FailedLockUsersTest {
         assertBothComeBackOnce(Ready.THREAD_OF_A_FACTORY);
     }
 
-    /** recheck7/04 */
     @Test
     void alsoIfAnotherBranchOfItsMethodReleasesInAFinally() throws Exception {
         Cranes cranes = fresh(Cranes.class);
@@ -292,7 +289,6 @@ class FailedLockUsersTest {
         }
     }
 
-    /** core5/06 */
     @Test
     void alsoIfItsTasksAreOneObject() throws Exception {
         assertBothComeBackOnce(Ready.ONE_OBJECT);
@@ -857,7 +853,6 @@ class FailedLockUsersTest {
         return tariff.isFree();
     }
 
-    /** core4/04 */
     @Test
     void aSkippedFinallyStillGivesBackItsStamp() throws Exception {
         assertThat(isFreeAfterAFailure(Stamp.WRITE)).isTrue();
@@ -957,7 +952,7 @@ class FailedLockUsersTest {
         }
     }
 
-    /** core4/09. The dead thread's handler keeps its fence off until the second call has its answer. */
+    /** The dead thread's handler keeps its fence off until the second call has its answer. */
     @Test
     void aDeadCallsWriteStaysOnceTheNextHolderOfItsLockHasToldOfIt() throws Exception {
         Truck truck = fresh(Truck.class);
@@ -987,7 +982,6 @@ class FailedLockUsersTest {
         assertThat(truck.size()).isOne();
     }
 
-    /** recheck6/05 */
     @Test
     void alsoIfThatIsASynchronizedMethodWhichReadsAPlainValue() throws Exception {
         Truck truck = fresh(Truck.class);
@@ -1006,7 +1000,6 @@ class FailedLockUsersTest {
         assertThat(truck.isSealed()).isEqualTo(told);
     }
 
-    /** recheck6/04 */
     @Test
     void alsoIfAHolderThatHasOnlyReadTheFieldFailsToo() throws Exception {
         Truck truck = fresh(Truck.class);
@@ -1039,7 +1032,6 @@ class FailedLockUsersTest {
         assertThat(truck.size()).isOne();
     }
 
-    /** core4/09 */
     @Test
     void norIsItUndoneUnderThatHolder() throws Exception {
         Truck truck = fresh(Truck.class);
@@ -1122,7 +1114,6 @@ class FailedLockUsersTest {
         }
     }
 
-    /** core4/03 */
     @Test
     void aWaiterThatFailsAfterItsNotificationPassesItOn() throws Exception {
         for (Wait way : Wait.values()) {

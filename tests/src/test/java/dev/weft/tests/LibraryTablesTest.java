@@ -45,7 +45,7 @@ import org.eclipse.collections.impl.set.mutable.UnifiedSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Libraries' sets and maps are written, and read after their keys' hash and order have been edited. Shows tools/02. */
+/** Libraries' sets and maps are written, and read after their keys' hash and order have been edited. */
 class LibraryTablesTest {
     private static int edition;
 
@@ -150,7 +150,7 @@ class LibraryTablesTest {
         LOADED
     }
 
-    /** Shows connect3/10. Swapping the saved names does what swapping the constants would. */
+    /** Swapping the saved names does what swapping the constants would. */
     @Test
     void aMultisetOfEnumsIsNotMisread() {
         for (Multiset<Stage> counts :
@@ -174,7 +174,6 @@ class LibraryTablesTest {
         }
     }
 
-    /** Shows recheck4/02. */
     @Test
     void aSetThatWorksItsKeysOutIsNotListed() {
         assertThat(afterTheEdit(() -> ContiguousSet.closedOpen(0L, 2_000_000_000L)).stream()
@@ -198,7 +197,6 @@ class LibraryTablesTest {
         }
     }
 
-    /** Shows connect4/03. */
     @Test
     void soDoesOneOfCommons() {
         for (var copy : afterTheEdit(

@@ -58,7 +58,7 @@ class MemoryTest {
         }
     }
 
-    /** recheck/02. The copies together are twice the heap. The smaller ones would travel whole. */
+    /** The copies together are twice the heap. The smaller ones would travel whole. */
     @Test
     void manyReadersOfOneResultEndNoNode() throws Exception {
         String evictions = Faults.evictions();
@@ -99,7 +99,6 @@ class MemoryTest {
         }
     }
 
-    /** recheck4/05 */
     @Test
     void aSmallResultDoesNotWaitForAnEndlessStreamOfLargeArguments() throws Exception {
         Depot depot = Weft.get(Depot.class, "one");

@@ -138,7 +138,6 @@ class MidwayTest {
 
     private final String tag = "{" + UUID.randomUUID() + "}";
 
-    /** state/10 */
     @Test
     void noSaveDropsWhatAnUpdateHasInHand() throws Exception {
         List<Dispatch> all = new ArrayList<>();
@@ -218,7 +217,6 @@ class MidwayTest {
         }
     }
 
-    /** review/02 */
     @Test
     void neitherASaveNorAnUndoingWaitsForAQueuesLock() throws Exception {
         Desk desk = Weft.get(Desk.class, tag);
@@ -272,7 +270,6 @@ class MidwayTest {
         }
     }
 
-    /** core4/06 */
     @Test
     void aReplaceAllOfAConcurrentContainerMayWaitForTheMonitor() throws Exception {
         for (int way : IntStream.range(0, 3).toArray()) {
@@ -332,7 +329,7 @@ class MidwayTest {
         }
     }
 
-    /** core4/07. The JVM holds one caller back until the other has run the initialiser, and reports it as running. */
+    /** The JVM holds one caller back until the other has run the initialiser, and reports it as running. */
     @Test
     void aSaveLetsAStaticInitialiserEndThatAnotherCallWaitsFor() throws Exception {
         Planner planner = Weft.get(Planner.class, tag);
@@ -370,7 +367,6 @@ class MidwayTest {
         }
     }
 
-    /** core4/07 */
     @Test
     void aStaticInitialiserThatLeavesALockSavesNothing() throws Exception {
         Booth booth = Weft.get(Booth.class, tag);
@@ -487,7 +483,7 @@ class MidwayTest {
         }
     }
 
-    /** core5/09. It is a race, so there are many classes, and each is tried on several nodes. */
+    /** It is a race, so there are many classes, and each is tried on several nodes. */
     @Test
     void aSaveLetsAStaticInitialiserEndThatWasWaitingForAnEarlierSave() throws Exception {
         for (int round : IntStream.range(0, 80).map(i -> i % 20).toArray()) {
@@ -650,7 +646,6 @@ class MidwayTest {
         }
     }
 
-    /** core4/12 */
     @Test
     void leavingAPrivateLockDoesNotWaitForARemoveIfThatNeedsIt() throws Exception {
         for (int which : IntStream.range(0, 3).toArray()) {
@@ -751,7 +746,7 @@ class MidwayTest {
         }
     }
 
-    /** core4/10. In the second round the keys have been hashed only by a load. */
+    /** In the second round the keys have been hashed only by a load. */
     @Test
     void aSaveDoesNotWaitForTheMonitorOfAKey() throws Exception {
         List<IntFunction<Truck>> kinds = List.of(MovingTruck::new, CachingTruck::new);

@@ -417,7 +417,6 @@ class ObjectFailoverTest {
         }
     }
 
-    /** core5/07, recheck7/03 */
     @Test
     void noKindOfLateStoreOverwritesAWriteThatFollowedTheError() throws Exception {
         Map<Late, String> found = new TreeMap<>();
@@ -525,7 +524,6 @@ class ObjectFailoverTest {
         assertThat(found).isEqualTo("manual");
     }
 
-    /** leads/06 */
     @Test
     void norDoesAReadThatHasFilledHalfOfAnArray() throws Exception {
         Lane lane = fresh(Lane.class);
@@ -698,7 +696,6 @@ class ObjectFailoverTest {
         assertThat(lane.active()).as("the calls that count as running").isZero();
     }
 
-    /** recheck7/01 */
     @Test
     void aLateStoreStaysIfOthersHaveOnlyReadItsFieldAndChangedOthers() throws Exception {
         Lane lane = fresh(Lane.class);
@@ -849,7 +846,6 @@ class ObjectFailoverTest {
         assertThat(told.count()).isZero();
     }
 
-    /** core5/05 */
     @Test
     void aStuckThreadKeepsItsObjectOnlyWhileItHasALockThere() throws Exception {
         Map<Guard, Library> libraries = new TreeMap<>();

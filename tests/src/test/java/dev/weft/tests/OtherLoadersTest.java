@@ -13,7 +13,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Classes that the application defines itself. Shows connect/01, connect/07 and connect/08. */
+/** Classes that the application defines itself. */
 class OtherLoadersTest {
     private static final String APP = """
             import dev.weft.*;

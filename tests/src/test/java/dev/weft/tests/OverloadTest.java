@@ -37,7 +37,6 @@ class OverloadTest {
         assertThat(joinAll(queued)).containsOnly(1L);
     }
 
-    /** load/04 */
     @Test
     void workInFlightIsBoundedAndTheExcessIsRefused() throws Exception {
         AtomicInteger begun = new AtomicInteger();

@@ -37,7 +37,6 @@ class PlainLoadTest {
         }
     }
 
-    /** stress/02 */
     @Test
     void resultsThatNobodyCanAskForLeaveTheHeapAndTheOthersStay() throws Exception {
         Desk desk = Weft.get(Desk.class, "front");
@@ -76,7 +75,6 @@ class PlainLoadTest {
         }
     }
 
-    /** stress/03 */
     @Test
     void idleObjectsThatAreSmallOnDiskLeaveTheHeapBeforeItIsFull() {
         String evictions = Faults.evictions();
@@ -122,7 +120,6 @@ class PlainLoadTest {
         }
     }
 
-    /** connect5/01 and recheck6/06 */
     @Test
     void idleObjectsWhosePartsHaveCachesLeaveTheHeapBeforeItIsFull() {
         String evictions = Faults.evictions();
@@ -143,7 +140,6 @@ class PlainLoadTest {
                 .isEqualTo(2);
     }
 
-    /** recheck8/01 */
     @Test
     void alsoIfTheirCachesGrowAtALaterUse() {
         String evictions = Faults.evictions();
@@ -176,7 +172,6 @@ class PlainLoadTest {
         }
     }
 
-    /** core/01 */
     @Test
     void callersOfAnObjectThatLogsTakeTurns() throws Exception {
         Dock dock = Weft.get(Dock.class, "north");

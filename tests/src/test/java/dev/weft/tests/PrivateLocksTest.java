@@ -187,7 +187,6 @@ class PrivateLocksTest {
         return holder;
     }
 
-    /** threads/03 */
     @Test
     void anUndoingThatReplacesALockFailsTheThreadThatHoldsItBetweenCalls() throws Exception {
         Table table = Table.fresh();
@@ -197,7 +196,6 @@ class PrivateLocksTest {
         assertThat(retrying(() -> table.print(false, false))).isTrue();
     }
 
-    /** threads/03 */
     @Test
     void anObjectIsNotDeletedUnderTheHolderOfAPrivateLock() throws Exception {
         Table table = Table.fresh();
@@ -207,7 +205,6 @@ class PrivateLocksTest {
         holder.interrupt();
     }
 
-    /** leads/14 */
     @Test
     void theCopyOfALockIsNotGivenOutWhileItsFailedHolderIsInALibrary() throws Exception {
         for (boolean underMonitor : new boolean[] {false, true}) {
@@ -227,7 +224,6 @@ class PrivateLocksTest {
         }
     }
 
-    /** threads/12 */
     @Test
     void anInterruptedThreadKeepsItsPlaceInAFairLocksQueue() throws Exception {
         Table table = Table.fresh();
@@ -319,7 +315,7 @@ class PrivateLocksTest {
         }
     }
 
-    /** core4/05. A delete is refused exactly while a hold is counted. */
+    /** A delete is refused exactly while a hold is counted. */
     @Test
     void aSubclassOfALockHasEachHoldCountedOnce() throws Exception {
         for (int lock = 0; lock < 2; lock++) {

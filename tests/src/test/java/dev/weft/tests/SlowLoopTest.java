@@ -24,7 +24,7 @@ class SlowLoopTest {
         assertThat(savesAreReported(2_000)).isTrue();
     }
 
-    /** recheck9/01. The pause slows one call, and the next still comes back marked. */
+    /** The pause slows one call, and the next still comes back marked. */
     @Test
     void onePauseOfItsCalleeFailsNoLoopOfSlowCalls() {
         Progress progress = new Progress();

@@ -71,7 +71,6 @@ class TasksWritesTest {
     }
 
     enum Signal {
-        /** review/05 */
         VOLATILE_STATIC,
         VOLATILE_FIELD,
         VAR_HANDLE,
@@ -501,7 +500,6 @@ class TasksWritesTest {
         assertThat(yard.show()).isEqualTo("[] [job]");
     }
 
-    /** core/03 */
     @Test
     void aBlocksStreamsAreUndoneAlsoAfterAWaitInAMethod() {
         Yard yard = fresh();
@@ -692,7 +690,6 @@ class TasksWritesTest {
         assertThat(yard.show()).as("the write of a completed stage").isEqualTo("[] [job]");
     }
 
-    /** core/09 */
     @Test
     void aBlockCanStartTasksAfterItsWaitWasRefused() throws Exception {
         Yard yard = fresh();
@@ -706,7 +703,6 @@ class TasksWritesTest {
         assertThat(yard.show()).isEqualTo("[] [job, job]");
     }
 
-    /** state/08 */
     @Test
     void aReaderThatSeesAWorkersSignalInTheStateSavesItsWork() throws Exception {
         List<Yard> yards = List.of(fresh(), fresh());
@@ -720,7 +716,6 @@ class TasksWritesTest {
         assertThat(retrying(() -> yards.stream().map(Yard::show).toList())).containsOnly("[] [job]");
     }
 
-    /** leads/05 */
     @Test
     void aPoolsWorkerBelongsToNoHoldWhateverItsFactoryWrapsItIn() throws Exception {
         Yard yard = fresh();
@@ -750,7 +745,6 @@ class TasksWritesTest {
         }
     }
 
-    /** leads/06 */
     @Test
     void aReadThatOutlastsItsHoldDoesNotReachTheState() throws Exception {
         for (boolean entersFirst : new boolean[] {true, false}) {

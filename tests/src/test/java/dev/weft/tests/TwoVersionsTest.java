@@ -102,7 +102,7 @@ class TwoVersionsTest {
                     Object lanes = com.google.common.collect.Maps.toMap(
                             java.util.stream.IntStream.range(0, 20).mapToObj(Lane::of).toList(), Lane::from);
                     Object modes = com.google.common.collect.ImmutableSortedSet.copyOf(Mode.values());
-                    Object expired = new Expired(); // recheck4/03
+                    Object expired = new Expired();
                     Object berths = new Index<Berth>().file(new Berth(1), new Fare(Mode.SEA, new int[1]));
                     Object ladder = new Ladder(new Rank(1), new Rank(2));
                     Object stops = new OwnSet(new Stop(1));
@@ -168,7 +168,6 @@ class TwoVersionsTest {
         assertThat(olderClient).contains("cloned 1 at window");
     }
 
-    /** Shows connect/06. */
     @Test
     void anOlderClientReachesTheOwnersOverride() {
         assertThat(olderClient).contains("price 120, label own");
@@ -180,7 +179,6 @@ class TwoVersionsTest {
         assertThat(olderClient).contains("text a tariff");
     }
 
-    /** Shows connect/06. */
     @Test
     void anAddedEqualsOrHashCodeCannotBeRolledOut() throws Exception {
         assertThat(check(Map.of("int charged;", "int charged; public int hashCode() { return 1; }"), 1))
@@ -191,7 +189,6 @@ class TwoVersionsTest {
                 .contains("adds equals to the shared class App$Tariff");
     }
 
-    /** Shows tools/02. */
     @Test
     void changedKeysOfATableWithoutASetsMethodsCannotBeRolledOut() throws Exception {
         assertThat(check(Map.of("Berth(int at) {", "Berth(int at) { public int hashCode() { return 7 * at + 3; }"), 1))
@@ -205,26 +202,22 @@ class TwoVersionsTest {
         assertThat(olderClient).contains("booked 1 at window");
     }
 
-    /** Shows connect/05. */
     @Test
     void aResultThatTheCallerCannotReadIsNoRefusal() {
         assertThat(olderClient).containsPattern("IllegalStateException with 1: .*its writes stay.*VOUCHER");
     }
 
-    /** Shows tools/07. */
     @Test
     void aFieldThatTheRunningCodeWouldDropCannotBeRolledOut() throws Exception {
         assertThat(check(Map.of("transient int booked", "int booked"), 1)).contains("nothing was changed", "booked");
     }
 
-    /** Shows tools/02. */
     @Test
     void aLibrarysTableOpensAfterItsKeysHaveChanged() throws Exception {
         check(ADDED_COMPONENT, 0);
         check(Map.of("Object modes", "int added; Object modes", "AIR, RAIL, SEA", "SEA, BARGE, RAIL, AIR"), 0);
     }
 
-    /** Shows tools/02. */
     @Test
     void aTableThatCannotBeMendedIsRefusedAfterAnEditOfOnlyItsKeysHash() throws Exception {
         assertThat(check(Map.of("Stop(int at) {", "Stop(int at) { public int hashCode() { return 7 * at + 3; }"), 1))

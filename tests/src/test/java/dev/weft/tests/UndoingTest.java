@@ -157,7 +157,6 @@ class UndoingTest {
         }
     }
 
-    /** leads/04 */
     @Test
     void aHoldThatChangedOnlyTransientFieldsIsUndone() throws Exception {
         Scene scene = new Scene();
@@ -242,7 +241,6 @@ class UndoingTest {
         }
     }
 
-    /** recheck/25 */
     @Test
     void aRemovedPartComesBackWithoutTheHoldsTransientValues() {
         Dock dock = new Scene().get(Dock.class);
@@ -293,7 +291,6 @@ class UndoingTest {
         }
     }
 
-    /** state/06 */
     @Test
     void transientFieldsStartAgainWhateverTheHolderLeftInThem() throws Exception {
         Scene scene = new Scene();
@@ -354,7 +351,6 @@ class UndoingTest {
         }
     }
 
-    /** core/06 */
     @Test
     void aWaiterKeepsItsMovedPartOrFails() throws Exception {
         List<String> found = new ArrayList<>();
@@ -369,7 +365,6 @@ class UndoingTest {
         assertThat(found).containsExactly("5: 5 free, 5 loaded", "failed: 10 free, 0 loaded");
     }
 
-    /** core/07 */
     @Test
     void aDeadHoldersWriteToAMovedPartIsUndone() throws Exception {
         Scene scene = new Scene();
@@ -418,7 +413,7 @@ class UndoingTest {
         }
     }
 
-    /** core/08. A generation that looks like the old one is another object all the same. */
+    /** A generation that looks like the old one is another object all the same. */
     @Test
     void immutableObjectsKeepTheirIdentity() throws Exception {
         for (String generation : List.of("second", "first")) {
@@ -467,7 +462,6 @@ class UndoingTest {
         }
     }
 
-    /** threads/10 */
     @Test
     void aPrivateWaiterDoesNotSleepOnAnUndoneValue() throws Exception {
         Scene scene = new Scene();
@@ -508,7 +502,6 @@ class UndoingTest {
         }
     }
 
-    /** threads/14 */
     @Test
     void aRefusedWaiterPassesItsNotificationOn() throws Exception {
         for (String spoilt : List.of("result", "state")) {
@@ -552,7 +545,7 @@ class UndoingTest {
         }
     }
 
-    /** threads/08. The undoing has the ledger loaded, so that no frame of its has read the static. */
+    /** The undoing has the ledger loaded, so that no frame of its has read the static. */
     @Test
     void aPartsTransientFieldShowsNoUnsavedRelease() throws Exception {
         Scene scene = new Scene();
@@ -611,7 +604,6 @@ class UndoingTest {
         }
     }
 
-    /** recheck/21 */
     @Test
     void aWaiterKeepsItsMapEntryOrFails() throws Exception {
         Scene scene = new Scene();
@@ -646,7 +638,6 @@ class UndoingTest {
         }
     }
 
-    /** recheck/21 */
     @Test
     void aLoopOverAConcurrentQueueSeesEachElementOnceOrFails() throws Exception {
         String tag = "{" + UUID.randomUUID() + "}";
@@ -731,7 +722,6 @@ class UndoingTest {
         }
     }
 
-    /** recheck/21 */
     @Test
     void soDoesAnyOtherWalk() throws Exception {
         List<String> found = new ArrayList<>();
@@ -747,7 +737,6 @@ class UndoingTest {
         assertThat(found).isSubsetOf("abcd", "failed");
     }
 
-    /** recheck/21 */
     @Test
     void aLoopThatGoesOnAfterItsOwnRefusalRepeatsNothing() {
         assertThat(Weft.get(Fleet.class, UUID.randomUUID().toString()).billAndFailOnce())
@@ -799,7 +788,6 @@ class UndoingTest {
         }
     }
 
-    /** core3/04 */
     @Test
     void aRefusalSparesWhatItsThreadWroteBeforeItTookTheMonitor() {
         for (boolean byCallback : new boolean[] {false, true}) {
@@ -809,7 +797,6 @@ class UndoingTest {
         }
     }
 
-    /** core3/03 */
     @Test
     void aReaderSavesNothingOfAnObjectThatItsHolderHasMadeAnew() throws Exception {
         String key = UUID.randomUUID().toString();
@@ -874,7 +861,7 @@ class UndoingTest {
         }
     }
 
-    /** core3/01. Each save beside a holder reads a copy of the state, and so hashes the other place. */
+    /** Each save beside a holder reads a copy of the state, and so hashes the other place. */
     @Test
     void twoSaversThatAreEachOthersKeysDoNotWaitForEachOther() throws Exception {
         List<Place> places = List.of(
@@ -968,7 +955,6 @@ class UndoingTest {
         }
     }
 
-    /** core3/08 */
     @Test
     void aReleaseDoesNotWaitForASweepOfAConcurrentCollection() throws Exception {
         for (int i = 0; i < 6; i++) {

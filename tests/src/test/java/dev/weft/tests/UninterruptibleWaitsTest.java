@@ -23,7 +23,7 @@ import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** The JDK's waits that ignore interrupts, in an object (core4/02). A refused release is what discards it here. */
+/** The JDK's waits that ignore interrupts, in an object. A refused release is what discards it here. */
 @OnCluster(nodes = 1)
 class UninterruptibleWaitsTest {
     enum Way {
@@ -159,7 +159,6 @@ class UninterruptibleWaitsTest {
         return !desk.isAwaited();
     }
 
-    /** core5/05 */
     @Test
     void norDoesOneOnASubclass() throws Exception {
         for (Way way : Way.values()) {

@@ -102,18 +102,14 @@ class UnseenChangesTest {
     }
 
     enum Way {
-        /** state/01, review/01 */
         HEAD_SET,
         DESCENDING_SET,
         PROPERTIES_ENTRIES,
-        /** state/07 */
         COLLECTOR,
-        /** state/09 */
         OWN_INTERFACE,
         POP,
         LATCH,
         SEMAPHORE,
-        /** leads/09 */
         BOUND_HANDLE,
         /** unseen-change-from-outside */
         PROXIED_CALL,
@@ -489,7 +485,6 @@ class UnseenChangesTest {
         }
     }
 
-    /** state/02 */
     @Test
     void aFieldThatAHandleSetsIsSaved() throws Throwable {
         List<Settings> all = new ArrayList<>();
@@ -508,14 +503,11 @@ class UnseenChangesTest {
     }
 
     enum Reader {
-        /** state/11 */
         GETTER_BY_REFLECTION,
         GETTER_BY_HANDLE,
         PROPERTIES_STORE,
         COLLECTS_AN_ELEMENT,
-        /** state/12 */
         COUNTS_IN_AN_ARRAY,
-        /** leads/13 */
         MUCH_SCRATCH
     }
 
@@ -631,7 +623,6 @@ class UnseenChangesTest {
         }
     }
 
-    /** core3/10 */
     @Test
     void readersInACrowdSaveNothingAndAWriterAmongThemLosesNothing() throws Exception {
         for (boolean hasWriter : new boolean[] {false, true}) {
@@ -687,7 +678,6 @@ class UnseenChangesTest {
         }
     }
 
-    /** state/04 */
     @Test
     void aPartThatAnUndoingHasReplacedIsRefusedToTheThreadThatGoesOn() {
         for (boolean removes : new boolean[] {false, true}) {
@@ -771,7 +761,6 @@ class UnseenChangesTest {
         }
     }
 
-    /** core3/06 */
     @Test
     void aChangeAfterItsOwnDeleteIsRefusedEvenIfItLeavesTheOldValue() {
         Map<String, Boolean> refused = new TreeMap<>();
@@ -815,7 +804,6 @@ class UnseenChangesTest {
         }
     }
 
-    /** field/17 */
     @Test
     void aKeptProtocolBufferLeavesOthersReadable() throws Exception {
         assertThat(Weft.get(Order.class, tag).keep()).isOne();
@@ -839,7 +827,6 @@ class UnseenChangesTest {
         final Map<String, Integer> recent = new LinkedHashMap<>(4, 1, true);
     }
 
-    /** state/05 */
     @Test
     void aChangeToACopyOfAFieldIsRefused() {
         Depot depot = Weft.get(Depot.class, tag);

@@ -438,7 +438,6 @@ class LeaseTest {
         world.await(100, cluster.client("y", "other").client::leased);
     }
 
-    /** Shows tools/05. */
     @Test
     void aClientThatHasOutlivedTheNodesCodeJoinsAgain() {
         Member node = cluster.new Member("d", "md", true, "earlier");

@@ -8,7 +8,6 @@ import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.junit.jupiter.api.Test;
 
 class SuccessorsTest {
-    /** Shows storage/08. */
     @Test
     void aPeerThatIsDownIsPassedOverAndOneThatAgreesInVainIsNotAlwaysAsked() {
         Successors successors = new Successors();

@@ -17,7 +17,6 @@ class RestoreStepTest {
         return state.apply(((LogEntry.Batch) entry).commands()).receipts().get(1L);
     }
 
-    /** Shows leads/02. */
     @Test
     void aCommandThatWasOvertakenChangesNothing() {
         assertThat(apply(1, Stage.CHECKING, 11)).isEmpty();

@@ -37,7 +37,6 @@ class SupervisorTest {
         assertThat(ProcessStat.of(second)).isEmpty();
     }
 
-    /** Shows operator/10. */
     @Test
     void aDeadProcessIsStartedAgainWhileAProgramOfItsOwnHasItsOutput() throws InterruptedException {
         List<Long> helpers = new ArrayList<>();

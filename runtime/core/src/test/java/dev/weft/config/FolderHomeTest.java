@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FolderHomeTest {
-    /** Shows recheck/01. */
     @Test
     void aMovedFolderIsTheOriginalUntilACopyTakesItsPlace(@TempDir Path parent) throws IOException {
         Path yard = Files.createDirectory(parent.resolve("the yard"));

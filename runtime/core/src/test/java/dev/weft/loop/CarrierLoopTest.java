@@ -328,7 +328,6 @@ class CarrierLoopTest {
         assertThat(overloaded.get()).isFalse();
     }
 
-    /** stress/05 */
     @Test
     void aBacklogOfInterruptedThreadsIsOverload() throws Exception {
         int count = 3_000;

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** operator/06. Each start of the node is with another release. */
+/** Each start of the node is with another release. */
 class KnownClassesTest {
     @Shared
     static class Unused {}

@@ -279,7 +279,6 @@ public final class CallingBack {
         assertThat(run(Way.USES_UP_AN_ITERATOR)).isEqualTo("Kestrelab [new], new stamped");
     }
 
-    /** recheck5/01, recheck5/02 and recheck5/03 */
     public static void cachesScratchAndTheRunnersOwnCopyMayChange() {
         assertThat(run(Way.USES_LAZY_GETTERS)).isEqualTo("Kestrel3 [new], new stamped");
         assertThat(run(Way.PASSES_SCRATCH)).isEqualTo("Kestrel [new], new stamped");

@@ -217,7 +217,6 @@ public final class Refusing {
         }
     }
 
-    /** Shows connect4/08. */
     public static void refusesTheLockOfAProxyBeforeItsSharedClassIsUsed() {
         Object lazy =
                 Proxy.newProxyInstance(Berth.class.getClassLoader(), new Class<?>[] {Berth.class}, (_, _, _) -> 1);

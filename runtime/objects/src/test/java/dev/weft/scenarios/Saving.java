@@ -239,7 +239,6 @@ public final class Saving {
         return dock;
     }
 
-    /** Shows core4/13. */
     public static void keepsABodyWhosePartsTransientFieldIsInUse() {
         Dock entered = dockWithAGate("entered");
         assertThat(List.of(entered.enter(), entered.enter())).containsExactly(true, false);
@@ -318,20 +317,17 @@ public final class Saving {
         assertThat(ForgetfulThreads.hasBody(stranger)).isFalse();
     }
 
-    /** Shows core5/02 and connect5/03. */
     public static void keepsABodyWhosePartTestsItsTransientFieldForNull() {
         Dock dock = dockWithAGate("taken");
         assertThat(List.of(dock.take("a"), dock.take("b"))).containsExactly(true, false);
     }
 
-    /** Shows core5/03. */
     public static void keepsABodyWhosePartWasMadeWithATransientValue() {
         Dock dock = Weft.get(Dock.class, "made");
         dock.addGateFor("a");
         assertThat(dock.take("b")).isFalse();
     }
 
-    /** Shows core4/13. */
     public static void keepsABodyWhoseTransientFieldWasSetToZero() {
         Ticket ticket = Weft.get(Ticket.class, "t");
         assertThat(List.of(ticket.use(), ticket.use())).containsExactly(true, false);

@@ -159,7 +159,6 @@ public final class Watching {
         }
     }
 
-    /** Shows core4/14. */
     public static void stopsADeadThreadOnlyInsideTheTryThatFollowsAQueue() {
         Borrower borrower = Weft.get(Borrower.class, "b");
         POOL.add("item");

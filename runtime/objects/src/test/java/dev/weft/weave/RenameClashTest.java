@@ -11,7 +11,6 @@ import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Shows tools/06. */
 class RenameClashTest {
     @TempDir
     Path dir;

@@ -52,7 +52,6 @@ class DisksTest {
         return Health.of(cluster.controllers.placer.layout());
     }
 
-    /** Shows storage/01, which is operator/01. */
     @Test
     void aSaveIsOnTwoMachinesWhereverTheCopiesAre() {
         start(3, 2, 6);
@@ -76,7 +75,6 @@ class DisksTest {
         assertThat(cluster.controllers.placer.whyNotReady()).contains("absent nodes: n1");
     }
 
-    /** Shows storage/02. */
     @Test
     void aDiskThatHangsIsNamedAndStopsNoShardWhenTheVotersChange() {
         start(3, 3, 6);
@@ -129,7 +127,7 @@ class DisksTest {
         assertThat(shards().mapToObj(this::contents)).containsExactlyElementsOf(kept);
     }
 
-    /** Shows storage/02, wherever in the other node's absence the disk is found out. */
+    /** This holds wherever in the other node's absence the disk is found out. */
     @ParameterizedTest
     @ValueSource(ints = {0, 5_000, 9_000, 9_900, 10_100, 11_000, 15_000})
     void twoSoundDisksOfThreeAreEnoughInAnyOrder(int crashAfterMillis) {
@@ -153,7 +151,6 @@ class DisksTest {
         }
     }
 
-    /** Shows storage/07. */
     @Test
     void anAcceptedLossGoesOnFromTheCopyOfAFormerVoter() {
         start(3, 3, 4);
@@ -188,7 +185,6 @@ class DisksTest {
                 .collect(Collectors.toMap(ref -> ref, ref -> HexFormat.of().formatHex(shards.read(shard, ref))));
     }
 
-    /** Shows storage/03, which is operator/07. */
     @Test
     void theShardsOfALoneSurvivorAreNotServedUntilTheLossIsAccepted() {
         start(3, 3, 6);
@@ -205,7 +201,7 @@ class DisksTest {
         cluster.await("saving", () -> shards().allMatch(cluster::allSaved));
     }
 
-    /** Shows tools3/04. The third copy lags, so it cannot say where the term ended. */
+    /** The third copy lags, so it cannot say where the term ended. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void theLossOfTwoEmptyDisksIsNoted(boolean thirdRestarts) {
@@ -287,7 +283,6 @@ class DisksTest {
         assertThat(cluster.entry(0).lostAt()).isPositive();
     }
 
-    /** Shows storage/09. */
     @Test
     void aLoneNodeDoesNotServeAnOldDiskWhileItsShardIsBeingCopied() {
         start(1, 1, 1);
@@ -319,7 +314,6 @@ class DisksTest {
                 .isFalse();
     }
 
-    /** Shows recheck/11. */
     @Test
     void aNodeMayHoldWhatItHeldAtItsStart() {
         start(1, 1, 1);
@@ -332,7 +326,6 @@ class DisksTest {
         assertThat(node.store.hasMemoryToSpare()).isFalse();
     }
 
-    /** Shows stress/08. */
     @Test
     void nodesWithoutRoomForAThirdCopyGoOnWithTwoAndSaySo() {
         start(4, 4, 8);

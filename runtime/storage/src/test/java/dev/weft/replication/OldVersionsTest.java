@@ -61,7 +61,6 @@ class OldVersionsTest {
         }
     }
 
-    /** Shows the loss in storage/06. */
     @Test
     void whatAnAcceptedLossTookMakesNoVersionOfAnotherShardVoid() {
         cluster.nodes.forEach(node -> node.run(() -> node.store.drop(1)));

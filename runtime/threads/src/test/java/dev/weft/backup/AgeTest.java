@@ -23,7 +23,7 @@ class AgeTest {
         assertThat(second.term() - first.term()).isGreaterThan(60);
     }
 
-    /** Shows recheck/12. A change of a primary takes 2^28 tokens. */
+    /** A change of a primary takes 2^28 tokens. */
     @Test
     void theFirstTokenOfAnOldBackupRisesByManyChangesEachSecondAndStaysBelowTheTerms() {
         Instant late = TAKEN.plus(Duration.ofDays(3_650));

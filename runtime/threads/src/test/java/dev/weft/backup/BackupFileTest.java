@@ -51,7 +51,6 @@ class BackupFileTest {
         }
     }
 
-    /** Shows operator/04. */
     @Test
     void aFileThatAppearsMeanwhileIsNotReplaced() throws IOException {
         Path other = folder.resolve("other");

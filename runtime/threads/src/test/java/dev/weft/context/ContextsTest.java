@@ -63,7 +63,6 @@ class ContextsTest {
         assertThat(tried).containsExactly("capture", "attach", "beginThread", "capture", "attach", "update");
     }
 
-    /** Shows connect/04. */
     @Test
     @SuppressWarnings("unchecked")
     void anEntryThatACallReplacesWithOneTooLargeIsTakenFromTheCaller() {

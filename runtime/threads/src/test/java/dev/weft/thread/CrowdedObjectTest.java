@@ -54,7 +54,6 @@ class CrowdedObjectTest {
         }
     }
 
-    /** stress/06 */
     @Test
     void aCrowdThatHasChangedSomethingIsNotLookedAtOnceThatIsSaved() throws Exception {
         try (LoneNode node = new LoneNode()) {

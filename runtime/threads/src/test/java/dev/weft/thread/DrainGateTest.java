@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class DrainGateTest {
-    /** Shows tools3/01. A wait that is no progress uses up the 4 s that a fault may take. */
+    /** A wait that is no progress uses up the 4 s that a fault may take. */
     @Test
     void aWaitAtTheGateOfADrainedNodeIsNoFault() throws Exception {
         try (LoneNode node = new LoneNode()) {

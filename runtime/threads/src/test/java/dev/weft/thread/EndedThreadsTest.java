@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Timeout;
 class EndedThreadsTest {
     private static final ThreadId REMOTE = new ThreadId(PEER, 1);
 
-    /** threads/04 */
     @Test
     void answeringJoinsMakesAnOriginForgetNoThread() throws Exception {
         try (LoneNode node = new LoneNode()) {
@@ -38,7 +37,6 @@ class EndedThreadsTest {
         }
     }
 
-    /** core/05 */
     @Test
     void anInterruptStatusStopsOnlyTheJoinOfALivingThread() throws Exception {
         for (boolean alive : List.of(false, true)) {
@@ -61,7 +59,6 @@ class EndedThreadsTest {
         }
     }
 
-    /** core/05 */
     @Test
     void aSilentOriginKeepsNoJoinFromTimingOut() throws Exception {
         try (LoneNode node = new LoneNode()) {

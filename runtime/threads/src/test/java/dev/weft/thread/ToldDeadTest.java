@@ -34,7 +34,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Once anybody may have been told that a thread has failed, it neither writes nor succeeds (history/05, history/12). */
+/** Once anybody may have been told that a thread has failed, it neither writes nor succeeds. */
 @Timeout(60)
 class ToldDeadTest {
     private static final ThreadId VISITOR = new ThreadId(PEER, 1);
@@ -284,7 +284,6 @@ class ToldDeadTest {
         }
     }
 
-    /** core4/08 */
     @Test
     void anOrdinaryThreadWhoseHandleIsOutHearsOfItsDeathBetweenCalls() {
         try (LoneNode node = new LoneNode()) {

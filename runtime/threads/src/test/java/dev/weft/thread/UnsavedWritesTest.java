@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Timeout;
 class UnsavedWritesTest {
     private static final byte[] UNSAVED = LoneNode.foreignRecord(1);
 
-    /** history/10 */
     @Test
     void aDeadWaitersHandlerSeesAReleaseOnlyIfItIsSaved() throws Exception {
         for (boolean saved : new boolean[] {true, false}) {

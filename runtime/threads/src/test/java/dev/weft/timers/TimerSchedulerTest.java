@@ -20,7 +20,6 @@ class TimerSchedulerTest {
     private final Node node = new Node();
     private final TimerScheduler scheduler = new TimerScheduler(node, () -> node.millis, node);
 
-    /** stress/04 */
     @Test
     void timersThatWaitKeepNoOtherFromFiring() {
         for (int i = 0; i < 10_000; i++) {
@@ -66,7 +65,6 @@ class TimerSchedulerTest {
         assertThat(node.visits).hasSize((int) share + 10);
     }
 
-    /** stress/07 */
     @Test
     void theWatchOfALivingThreadLapses() {
         WakeUp watch = new WakeUp(10_000, "7-1", 1);

@@ -172,7 +172,6 @@ class ClassChangeTest {
         }
     }
 
-    /** operator/02 */
     @Test
     void aPartKeepsWhatItCarriesWhileOldCodeHasItInHand() throws Exception {
         Version with =
@@ -209,7 +208,6 @@ class ClassChangeTest {
                 .hasMessageContainingAll("the field all", "Body$N");
     }
 
-    /** operator/03 */
     @Test
     void aFieldThatIsRenamedWithItsClassIsTakenForARename() throws Exception {
         for (String shape : List.of("# @ = new #();", "Map<String, List<#>> @ = Map.of();", "#[] @ = {};")) {
@@ -225,7 +223,6 @@ class ClassChangeTest {
         }
     }
 
-    /** clients/09 */
     @Test
     void aCallNeverRunsOtherCodeThanWasSent() throws Exception {
         for (String code : List.of("() -> #", "new Op() { public int getAsInt() { return #; } }")) {
@@ -348,7 +345,6 @@ class ClassChangeTest {
                 .isEqualTo("[RAIL, SEA, AIR]");
     }
 
-    /** leads/12 */
     @Test
     void anAddedFieldFindsWhatItReadsReady() throws Exception {
         String members = "Map<String, Integer> rates = new HashMap<>(Map.of(\"km\", 7)); transient int tax = 2;"
@@ -358,7 +354,6 @@ class ClassChangeTest {
                 .isEqualTo("[9, 20]");
     }
 
-    /** field/13 */
     @Test
     void anAddedFieldMayNotChangeSavedData() throws Exception {
         String members = "List<String> orders = new ArrayList<>(List.of(\"a\"));";

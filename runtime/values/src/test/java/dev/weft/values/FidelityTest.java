@@ -62,7 +62,6 @@ class FidelityTest {
         return URI.create("http://depot/logs/").relativize(URI.create("http://depot/logs/" + path));
     }
 
-    /** core3/05 */
     @Test
     void aBrokenBarrierStaysBroken() {
         CyclicBarrier barrier = new CyclicBarrier(2);
@@ -83,7 +82,6 @@ class FidelityTest {
                 .hasMessageContaining("Use its URI");
     }
 
-    /** field/08 */
     @Test
     void aUriWhoseTextParsesOtherwiseComesBackAsItWas() {
         for (URI uri :
@@ -96,7 +94,6 @@ class FidelityTest {
                 .isEqualTo(old);
     }
 
-    /** field/09 */
     @Test
     void aPatternThatIsHeldTwiceIsOne() {
         Pattern rule = Pattern.compile("DE-.*");
@@ -130,14 +127,12 @@ class FidelityTest {
         }
     }
 
-    /** field/11 */
     @Test
     void aHashThatIsGuardedByAFlagIsKept() {
         assertThat(reloaded(new HashMap<>(Map.of(new Code(), 1))).get(new Code()))
                 .isEqualTo(1);
     }
 
-    /** field/12 */
     @Test
     void bucketsThatAreTreesKeepTheirOrder() {
         for (Set<Long> cells : List.of(new HashSet<Long>(), ConcurrentHashMap.<Long>newKeySet())) {
@@ -152,7 +147,6 @@ class FidelityTest {
         }
     }
 
-    /** field/12 */
     @Test
     void soDoCapacitiesAndLocales() {
         Properties settings = new Properties();
@@ -203,7 +197,6 @@ class FidelityTest {
         }
     }
 
-    /** field/07 */
     @Test
     void aLibrarysSingletonsStayThemselves() {
         Constants.announce(Pointer.EMPTY, Pointer.class);
@@ -236,7 +229,6 @@ class FidelityTest {
         }
     }
 
-    /** field/20 */
     @Test
     void anyPartKeepsItsIdentityHash() {
         for (Object part : List.of(new Zone(), new Name("n"), new ArrayList<>())) {
@@ -250,7 +242,6 @@ class FidelityTest {
                 .isEqualTo(table.placeOf(key));
     }
 
-    /** leads/10, field/22 */
     @Test
     void aShortStringIsTheLiteralOfAClassThatHasNotBeenCopied() {
         assertThat(reloaded("idle-" + "dock".repeat(1))).isSameAs("idle-dock");
@@ -269,7 +260,6 @@ class FidelityTest {
         JobLog log;
     }
 
-    /** field/21 */
     @Test
     void onlyALoggerThatItsNameGivesBackIsSavedByName() {
         Job job = new Job();

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import scala.runtime.LazyVals;
 
-/** Shows connect3/13. */
 class LazyValTest {
     private final Codecs codecs = new Codecs();
 

@@ -115,7 +115,6 @@ class LoadingTest {
             keys -> keyed(new ConcurrentHashMap<>(), keys),
             keys -> Map.copyOf(keyed(new HashMap<>(), keys)));
 
-    /** field/02, state/03 */
     @Test
     void aReleaseIsRefusedIfKeysHaveBecomeEqualHoweverDeepTheChange() {
         List<Function<List<String>, Object>> wrappers = List.of(Route::new, Optional::of, List::of, stops -> stops);
@@ -132,7 +131,7 @@ class LoadingTest {
         }
     }
 
-    /** field/02, state/03: 0.2.0 saved such states, and shared keys change with no save at all. */
+    /** 0.2.0 saved such states, and shared keys change with no save at all. */
     @Test
     void aStateWithEqualKeysLoadsWithAllOfThemAndCanBeSavedAgain() {
         for (var collect : HASHED) {
@@ -158,7 +157,6 @@ class LoadingTest {
                 .collect(Collectors.joining());
     }
 
-    /** field/02 */
     @Test
     void keysThatThrowTieOrHaveChangedStayWhereTheyWere() {
         List<Supplier<Collection<Stop>>> collections = List.of(
@@ -180,7 +178,6 @@ class LoadingTest {
         }
     }
 
-    /** field/02 */
     @Test
     void soDoesAKeyThatHasComeToHoldItsSet() {
         List<Object> inside = new ArrayList<>();
@@ -207,7 +204,6 @@ class LoadingTest {
         }
     }
 
-    /** field/02 */
     @Test
     void soDoThoseOfADelayQueue() {
         Due last = new Due(3);
@@ -228,7 +224,6 @@ class LoadingTest {
         }
     }
 
-    /** field/01 */
     @Test
     void aComparatorMayReadAMapThatIsLoadedAfterItsQueue() {
         ByUrgency order = new ByUrgency();
@@ -246,7 +241,6 @@ class LoadingTest {
         }
     }
 
-    /** leads/11 */
     @Test
     void tiesKeepTheirOrder() {
         Set<String> jobs = filled(new TreeSet<>(new KeepsTies()), List.of("a", "b", "cc", "dd", "e"));
@@ -321,7 +315,6 @@ class LoadingTest {
         }
     }
 
-    /** field/03 */
     @Test
     void anOrderThatDependsOnATransientFieldIsRefused() {
         List<Scored> jobs = Stream.of("a", "b", "c").map(Scored::new).toList();
@@ -344,7 +337,6 @@ class LoadingTest {
         }
     }
 
-    /** field/03 */
     @Test
     void soIsOneFromATransientMapThatGoesByIdentity() {
         Dispatcher dispatcher = new Dispatcher();
@@ -377,7 +369,6 @@ class LoadingTest {
         }
     }
 
-    /** field/04 */
     @Test
     void codeThatThrowsOnTheSavedValuesDoesNotKeepThemFromLoading() {
         Stock stock = new Stock();
@@ -448,7 +439,6 @@ class LoadingTest {
         }
     }
 
-    /** field/13 */
     @Test
     void noLoadChangesSavedData() {
         Store store = new Store();
@@ -498,7 +488,6 @@ class LoadingTest {
         }
     }
 
-    /** field/14 */
     @Test
     void anInitialiserFindsWhatItReadsReady() {
         for (Tariff copy : List.of(reloaded(new Tariff()), codecs.copy(new Tariff()))) {
@@ -540,7 +529,6 @@ class LoadingTest {
         }
     }
 
-    /** field/10 */
     @Test
     void hooksSeeTheirHolderFilled() {
         for (Site copy : List.of(reloaded(new Site()), codecs.copy(new Site()))) {
@@ -573,7 +561,6 @@ class LoadingTest {
         int weight = 20;
     }
 
-    /** field/05 */
     @Test
     void aLazyValueIsNotWorkedOutByACopy() {
         Shipment shipment = new Shipment();
@@ -620,7 +607,6 @@ class LoadingTest {
         }
     }
 
-    /** field/19 */
     @Test
     void aPrimitiveTransientFieldGetsItsInitialiserOrIsRefused() {
         assertThat(reloaded(new Limiter())).usingRecursiveComparison().isEqualTo(new Limiter());

@@ -163,7 +163,6 @@ class MisreadingTest {
                 .isEqualTo("Price[cents=2, tax=0]");
     }
 
-    /** Shows tools/04. */
     @Test
     void aRenamedFieldAtZeroDoesNotGetItsDefault() throws Exception {
         refused("int free;", "int spare = 4;").hasMessageContainingAll("free", "spare", "rename");
@@ -172,7 +171,6 @@ class MisreadingTest {
         assertThat(opened("int free;", "int spare = 0;", "spare")).isEqualTo("0");
     }
 
-    /** Shows tools/01. */
     @Test
     void aChangedTypeArgumentIsCheckedWhereverItLeads() throws Exception {
         for (String members : new String[] {
@@ -196,7 +194,6 @@ class MisreadingTest {
         assertThat(opened(table, table + " int added;", "all")).isEqualTo("{7=null}");
     }
 
-    /** Shows tools/03. */
     @Test
     void anAddedLambdaDoesNotTakeASavedOnesPlace() throws Exception {
         // In one declaration, so that only their numbers tell their names apart.
@@ -235,7 +232,7 @@ class MisreadingTest {
         assertThatThrownBy(() -> to.codecs.read(call), sender).isInstanceOf(RefusedError.class);
     }
 
-    /** Shows connect3/02, with the names that Kotlin's and Scala's compilers give. */
+    /** These are the names that Kotlin's and Scala's compilers give. */
     @Test
     void otherLanguagesLambdasGoByTheirCode() throws Exception {
         for (String name : new String[] {"choose$lambda$#", "choose$$anonfun$#", "$anonfun$choose$#"}) {
@@ -265,7 +262,6 @@ class MisreadingTest {
                 .isEqualTo("50");
     }
 
-    /** Shows connect3/06. */
     @Test
     void anEditOfAHandlerOrOfAClassInsideALambdaCounts() throws Exception {
         String parse = "try { return Integer.parseInt(x); } catch (Error e) { return 0; }";
@@ -308,7 +304,7 @@ class MisreadingTest {
                 .isEqualTo("new");
     }
 
-    /** Shows connect3/07, with what Scala makes of an enum. */
+    /** The classes are what Scala makes of an enum. */
     @Test
     void aCaseOfScalasEnumGoesByItsName() throws Exception {
         String status = """
@@ -329,7 +325,7 @@ class MisreadingTest {
                 .isEqualTo("paid");
     }
 
-    /** Shows connect3/03, with what Scala makes of its empty Vector. */
+    /** The classes are what Scala makes of its empty Vector. */
     @Test
     void anObjectOfScalasThatEqualsOnlyItselfStaysItself() throws Exception {
         String vector = """
@@ -357,7 +353,7 @@ class MisreadingTest {
             Dock dock = new Dock();
             """;
 
-    /** Shows connect4/06 and connect4/07, with what Scala makes of a trait. */
+    /** The classes are what Scala makes of a trait. */
     @Test
     void aTraitsFieldGetsItsInitialisersValue() throws Exception {
         String before = "static class Dock {} Dock dock = new Dock();";
@@ -367,7 +363,7 @@ class MisreadingTest {
         assertThat(opened(before, TRAIT.replace("MODIFIER", "").replace("MORE", ""), both))
                 .isEqualTo("5 10");
 
-        // recheck6/03: as in a class, a method that may also run later does not count.
+        // As in a class, a method that may also run later does not count.
         String touched = TRAIT.replace("MODIFIER", "transient")
                 .replace("MORE }", "touch(); } public void touch() { limit_$eq(7); }");
         assertThat(opened(touched, touched, both)).isEqualTo("5 10");
@@ -386,7 +382,7 @@ class MisreadingTest {
         refused("static class Dock {} Dock dock = new Dock();", after).hasMessageContaining("limit");
     }
 
-    /** Shows connect4/06, with what Kotlin makes of a default argument. */
+    /** The classes are what Kotlin makes of a default argument. */
     @Test
     void anAddedPropertyGetsItsDefaultArgument() throws Exception {
         String after = """
@@ -423,7 +419,6 @@ class MisreadingTest {
     private static final String BARE_VEHICLE =
             "static class Vehicle {} static class Truck extends Vehicle {} Truck kept = new Truck();";
 
-    /** Shows connect5/02. */
     @Test
     void aSubclassGetsTheValueThatItPassesOrIsRefused() throws Exception {
         assertThat(opened(BARE_VEHICLE, VEHICLE, "kept.axles")).isEqualTo("2");
@@ -432,14 +427,13 @@ class MisreadingTest {
         refused(BARE_VEHICLE, VEHICLE.replace("0, 2, null", "5, 1, null")).hasMessageContainingAll("axles", "subclass");
     }
 
-    /** Shows connect5/06. */
     @Test
     void aDefaultArgumentMayHaveLocalVariables() throws Exception {
         String after = VEHICLE.replace("axles = 2;", "int[] both = {3, 4}; axles = both[1];");
         assertThat(opened(BARE_VEHICLE, after, "kept.axles")).isEqualTo("4");
     }
 
-    /** Shows connect5/08. Unlike javac, Scala calls a private method by {@code invokespecial}. */
+    /** Unlike javac, Scala calls a private method by {@code invokespecial}. */
     @Test
     void aTraitsInitialiserMayCallAPrivateMethod() throws Exception {
         Path dir = compiled(TRAIT.replace("MODIFIER", "transient")
@@ -470,7 +464,6 @@ class MisreadingTest {
         return members.toString();
     }
 
-    /** Shows connect4/06. */
     @Test
     void lazyValsKeepTheirValuesWhenOneIsAddedOrRemoved() throws Exception {
         String before = lazyVals("a", "b", "c") + "{ a(); b(); }";
@@ -484,7 +477,6 @@ class MisreadingTest {
                 .isEqualTo("12");
     }
 
-    /** Shows recheck6/01. */
     @Test
     void soDoesAPrivateOneWhoseNameScalaHasExpanded() throws Exception {
         String members = lazyVals("a", "app$Depot$$b").replace("app$Depot$$b$lzycompute", "b$lzycompute");
@@ -492,7 +484,6 @@ class MisreadingTest {
                 .isEqualTo("1");
     }
 
-    /** Shows tools/07. */
     @Test
     void aRollsCheckRefusesOldCodeThatWouldDropAField() throws Exception {
         byte[] state = version("int booked;").fresh();
@@ -603,7 +594,7 @@ class MisreadingTest {
                 .hasToString("KielBonn");
     }
 
-    /** tools4/02. Either class may be the one that gains the name. */
+    /** Either class may be the one that gains the name. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aFieldKeepsItsWritesBesideAnAddedOneOfItsName(boolean isSuperclasses) throws Exception {

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** It calls the command's class, since two processes seldom reach their checks at the same moment. */
 class RivalDrainsTest {
-    /** Shows tools5/06. The other two nodes share a machine. */
+    /** The other two nodes share a machine. */
     @Test
     void twoDrainsAtOnceLeaveTwoMachines() throws Exception {
         List<String> nodes = List.of("node-2", "node-3");

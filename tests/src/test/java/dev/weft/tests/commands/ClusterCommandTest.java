@@ -100,7 +100,7 @@ class ClusterCommandTest {
             Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwxr-xr-x"));
         }
 
-        // Shows operator/05. The copy gets ports and keys of its own, though the original's are free.
+        // The copy gets ports and keys of its own, though the original's are free.
         Command early = Command.weft("status", "--dir", copy);
         assertThat(early.awaitExit()).isEqualTo(1);
         assertThat(early.output()).contains("is a copy");

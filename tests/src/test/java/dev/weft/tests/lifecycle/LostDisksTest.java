@@ -28,7 +28,6 @@ import org.junit.jupiter.api.io.TempDir;
 class LostDisksTest {
     private static final int OBJECTS = 200;
 
-    /** Shows storage/06. */
     @Test
     void aWriteThatFollowedAnotherShardsIsServedWhileThatShardIsNot() throws Exception {
         try (TestCluster cluster = TestCluster.start("old-dependencies", 6)) {

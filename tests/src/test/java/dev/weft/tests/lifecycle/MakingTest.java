@@ -127,7 +127,6 @@ class MakingTest {
         }
     }
 
-    /** threads/05 */
     @Test
     void whatAHookWritesIsSaved() {
         Counting counting = fresh(Counting.class);
@@ -175,7 +174,6 @@ class MakingTest {
         }
     }
 
-    /** threads/13 */
     @Test
     void aHookWaitsForAnotherThatDoesNotWaitForIt() throws Exception {
         Order order = fresh(Order.class);
@@ -585,7 +583,6 @@ class MakingTest {
         Weft.get(Van.class, "van").number();
     }
 
-    /** threads/11 */
     @Test
     void aConstructorDoesNotRunAgainOnceAnotherObjectHasWrittenToItsObject() throws Exception {
         Van van = Weft.get(Van.class, "van");
@@ -632,7 +629,6 @@ class MakingTest {
         Weft.get(Trailer.class, "read").plate();
     }
 
-    /** recheck/22 */
     @Test
     void aCallbackThatOnlyReadsLeavesNoHalfConstructedObject() throws Exception {
         Trailer read = Weft.get(Trailer.class, "read");
@@ -692,7 +688,6 @@ class MakingTest {
         }
     }
 
-    /** recheck/23 */
     @Test
     void aChangeAfterItsOwnDeleteIsRefusedAlsoIfTheMethodThrows() {
         Voucher voucher = Weft.get(Voucher.class, "thrown");
@@ -747,7 +742,6 @@ class MakingTest {
         }
     }
 
-    /** core/02 */
     @Test
     void aCallerWaitsForAConstructorThatMakesManySaves() throws Exception {
         Network network = Weft.get(Network.class, "{network}");
@@ -839,7 +833,6 @@ class MakingTest {
         }
     }
 
-    /** field/15, field/16 */
     @Test
     void aLongRingOfKeysLoadsAndEachIsFound() throws Exception {
         List<Town> ring = IntStream.range(0, 2100)
@@ -862,7 +855,6 @@ class MakingTest {
         assertThat(ring.get(1000).isNear(ring.get(1001))).isTrue();
     }
 
-    /** core/04 */
     @Test
     void aTimerThatWaitsIsNotFiredAgainWhenItsShardMoves() throws Exception {
         Faults.kill("node-1");
@@ -958,7 +950,6 @@ class MakingTest {
         return cart;
     }
 
-    /** threads/06 */
     @Test
     void aMethodThatHasDeletedItsObjectReachesTheNewOne() throws Exception {
         Cart cart = filled(Cart.class);
@@ -987,7 +978,6 @@ class MakingTest {
         }
     }
 
-    /** threads/07, history/09 */
     @Test
     void aDeleteIsUndoneWithItsHold() throws Exception {
         Cart emptied = Weft.get(Cart.class, "emptied");
@@ -1057,7 +1047,6 @@ class MakingTest {
         }
     }
 
-    /** threads/02 */
     @Test
     void theHolderThatHasDeletedAnObjectMakesItAnew() throws Exception {
         Cart cart = filled(LockingCart.class);
@@ -1076,7 +1065,6 @@ class MakingTest {
         assertThat(others.get(1).join(LIMIT)).startsWith("1[holder");
     }
 
-    /** history/07 */
     @Test
     void deletesAmongManyCallersEnd() throws Exception {
         Cart cart = filled(LockingCart.class);

@@ -63,7 +63,7 @@ class ResizeTest {
             Command.weft("drain", "node-2", "--dir", cluster.dir(), "--cancel").awaitSuccess();
             cluster.awaitBalance(3);
 
-            // history/04: a holder that cannot be stopped keeps its lock past the deadline.
+            // A holder that cannot be stopped keeps its lock past the deadline.
             Command stuck = cluster.run(StuckHolder.class, "node-2");
             stuck.awaitLine("inside");
             Command.weft("drain", "node-2", "--dir", cluster.dir(), "--deadline", 1)
@@ -71,7 +71,7 @@ class ResizeTest {
             stuck.send("drained");
             assertThat(stuck.awaitSuccess()).contains("rival waits: true");
 
-            // Shows tools5/09: the first node is still stopped.
+            // The first node is still stopped.
             Command early = Command.weft("drain", "node-1", "--dir", cluster.dir(), "--cancel", "--deadline", 1);
             assertThat(early.awaitExit()).as(early::output).isEqualTo(1);
             assertThat(early.output()).contains("still lacks node-1");
@@ -90,7 +90,7 @@ class ResizeTest {
 
     /**
      * Keeps an object on the given node in overlapping calls until a line comes in. Each call reports to a ledger on another
-     * node, whose holders read the object, as in tools3/02.
+     * node, whose holders read the object.
      */
     static class Crowd {
         private static volatile boolean stopped;

@@ -39,7 +39,6 @@ class RestoreTest {
     @TempDir
     Path folder;
 
-    /** Shows leads/01, leads/02, leads/03 and tools5/01. */
     @Test
     void aStoppedRestoreServesNothingUntilTheSameFileIsFinishedAndNumbersNeverRepeat() throws Exception {
         Path small = folder.resolve("small");
@@ -81,7 +80,7 @@ class RestoreTest {
         }
     }
 
-    /** Shows recheck/12. This backup counts as very old, so the terms that it allows for hardly grow in a minute. */
+    /** This backup counts as very old, so the terms that it allows for hardly grow in a minute. */
     @Test
     void aSecondRestoreOfAnOldBackupGivesHigherTokensThoughTheFirstHasChangedItsPrimaries() throws Exception {
         Path old = TestCluster.APP.resolve("fixtures/backup-0.1.0");
@@ -102,7 +101,7 @@ class RestoreTest {
         }
     }
 
-    /** Shows tools4/02 and tools5/07. The old backup's tokens are far above the empty one's. */
+    /** The old backup's tokens are far above the empty one's. */
     @Test
     void aRestoreOfNothingLeavesRoomForAnotherWhoseTokensAreHighEnough() throws Exception {
         Path old = TestCluster.APP.resolve("fixtures/backup-0.1.0");
@@ -119,7 +118,7 @@ class RestoreTest {
         }
     }
 
-    /** Shows tools5/05. The command's heap has room for the copies of two of these states, but not for those of all. */
+    /** The command's heap has room for the copies of two of these states, but not for those of all. */
     @Test
     void largeObjectsAreRestoredWithASmallHeap() throws Exception {
         Path file = folder.resolve("file");

@@ -45,7 +45,7 @@ class RollTest {
             assertStopped(weft(widened, "cluster roll"), "the running code could not read Account[");
             assertThat(pids(cluster)).isEqualTo(before);
 
-            // Shows operator/09: the accounts' initialiser would add to the box.
+            // The accounts' initialiser would add to the box.
             Command unchecked = weft(reaching, "check-app");
             assertThat(unchecked.awaitExit()).isOne();
             assertThat(unchecked.output()).contains("because 40 of ", "could not be checked, such as Account[");
@@ -54,7 +54,6 @@ class RollTest {
 
             try (Command killed = weft(second, "cluster roll")) {
                 killed.awaitLine("restarting controller");
-                // Shows leads/08.
                 Command rival = weft(second, "cluster roll");
                 assertThat(rival.awaitExit()).isEqualTo(1);
                 assertThat(rival.output()).contains("another `weft cluster roll`");
@@ -68,7 +67,6 @@ class RollTest {
                     cluster.start(process.name());
                 }
             }
-            // Shows operator/08.
             assertThat(weft(second, "cluster roll").awaitSuccess())
                     .contains("taking back")
                     .doesNotContain("deadline");
@@ -80,7 +78,7 @@ class RollTest {
         }
     }
 
-    /** Shows tools5/02 and tools5/03. The outcome is the same wherever in the roll the two other commands come. */
+    /** The outcome is the same wherever in the roll the two other commands come. */
     @Test
     void duringARollAnAddedNodeGetsTheNewCodeAndADrainedOneStaysDrained() throws Exception {
         Path version = new Versions(folder).compile("only", "int balance;", "\"\" + balance");

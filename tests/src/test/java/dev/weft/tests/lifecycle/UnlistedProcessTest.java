@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class UnlistedProcessTest {
-    /** Shows tools5/04. A folder in the way of the roster's draft stops the starter where the kill did. */
+    /** A folder in the way of the roster's draft stops the starter where the kill did. */
     @Test
     void aProcessWhosePidWasNotNotedNeverRuns(@TempDir Path folder) {
         Path dir = folder.resolve("cluster");
@@ -37,7 +37,6 @@ class UnlistedProcessTest {
         assertThat(ran).doesNotExist();
     }
 
-    /** Shows recheck9/02. */
     @Test
     void underSshdAProcessKeepsItsEnvironment(@TempDir Path folder) throws IOException {
         Path seen = folder.resolve("seen");

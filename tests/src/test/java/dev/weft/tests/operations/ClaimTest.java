@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 @OnCluster(nodes = 1)
 class ClaimTest {
-    /** connect3/12: a console sweeps the claims page by page, since a day's keys do not fit its heap. */
+    /** A console sweeps the claims page by page, since a day's keys do not fit its heap. */
     @Test
     void thePagesOfKeysAreSmallAndHaveEachClaimOnce() throws Exception {
         List<String> keys =

@@ -411,7 +411,6 @@ class HttpApiTest {
                 .isEqualTo("cancelled");
     }
 
-    /** Shows clients/01. */
     @Test
     void anInheritedMethodTakesTheTypesThatTheSharedClassGives() throws Exception {
         assertRefused(400, "args[0] is not a java.lang.Long", body(Stock.class, "put", "\"x\", 1"));
@@ -422,7 +421,6 @@ class HttpApiTest {
                 .isEqualTo("12");
     }
 
-    /** Shows recheck/04. */
     @Test
     void aSharedCollectionIsItsKeyAndAMethodWithTwoBridgesIsOne() throws Exception {
         assertThat(web.call(key, 60, body(Stock.class, "same", "\"north\"")).text())
@@ -431,7 +429,6 @@ class HttpApiTest {
                 .isEqualTo("succeeded");
     }
 
-    /** Shows recheck/03. */
     @Test
     void argumentsThatOutgrowTheirTextAreRefusedBeforeTheyFillTheHeap() throws Exception {
         String manifest = "[" + String.join(",", Collections.nCopies(120_000, "{\"a\":1}")) + "], 1";
@@ -451,7 +448,6 @@ class HttpApiTest {
         }
     }
 
-    /** Shows recheck/02. */
     @Test
     void hundredsOfReadersOfALargeResultEndNoNode() throws Exception {
         web.call(key, 0, body(Stock.class, "print", "[], 1000000"));
@@ -468,7 +464,6 @@ class HttpApiTest {
         }
     }
 
-    /** Shows connect/02. */
     @Test
     void aRetryMakesNoArguments() throws Exception {
         String restock = body(Stock.class, "restock", "{\"yard\": \"" + key + "\", \"loads\": 4}");
@@ -478,7 +473,6 @@ class HttpApiTest {
         assertThat(loads()).isOne();
     }
 
-    /** Shows clients/03. */
     @Test
     void aSharedObjectIsItsKeyAlsoAsTheKeyOfAMap() throws Exception {
         assertThat(web.call(key, 60, body(Stock.class, "echo", "{\"north\": 3}"))

@@ -441,7 +441,6 @@ class HttpValuesTest {
         assertThat(run("totals").json().get("result")).hasToString("{\"byField\":3,\"byGetter\":2,\"readOnly\":1}");
     }
 
-    /** client4/03 */
     @Test
     void marksOnGettersAndOverloadedSettersCount() throws Exception {
         assertThat(run("marked").json().get("result"))

@@ -12,7 +12,6 @@ import org.slf4j.helpers.SubstituteLogger;
 import org.slf4j.spi.DefaultLoggingEventBuilder;
 import org.slf4j.spi.LoggingEventBuilder;
 
-/** core4/11 */
 class LoopLogTest {
     @Test
     void nobodyWaitsForAStuckLogAndItsLinesComeInOrder() throws InterruptedException {

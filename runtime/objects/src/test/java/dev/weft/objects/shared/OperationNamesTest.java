@@ -32,7 +32,6 @@ class OperationNamesTest {
         return operation == null ? null : operation.name;
     }
 
-    /** Shows connect3/01. */
     @Test
     void aLambdasBodyGoesByItsCode() throws Exception {
         String settle = "void settle() { NEW LongConsumer a = n -> paid += n; LongConsumer b = n -> refunded += n; }";
@@ -47,7 +46,6 @@ class OperationNamesTest {
                 .isNull();
     }
 
-    /** Shows recheck4/01. */
     @Test
     void bodiesThatDifferOnlyInALocalClassStayApart() throws Exception {
         String block = "{ record Entry(long n) {} Supplier<Object> s = () -> new Entry(paid); }";
@@ -61,7 +59,6 @@ class OperationNamesTest {
                 .isEqualTo("Gold.lambda$pay$0");
     }
 
-    /** Shows connect3/08. */
     @Test
     void aMemberThatOnlyHidesAnotherDoesNotTakeItsRequests() throws Exception {
         String members = "private long limit; private void adjust(long n) {}";

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FolderSyncTest {
-    /** Shows storage/04. */
     @Test
     void theNameOfEachFolderThatIsMadeIsSynced(@TempDir Path temporary) throws IOException {
         Path dir = temporary.toRealPath();

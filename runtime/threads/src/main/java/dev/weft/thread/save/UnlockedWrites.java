@@ -298,7 +298,7 @@ public final class UnlockedWrites {
         }
     }
 
-    /** A stranger on the holder's thread tells of its writes as a task does, so it saves as one. True if it has nothing left to save. */
+    /** A holder may run another thread's code, such as a future's stage. Its writes must outlast an undoing, so they are saved now. True if none is left. */
     private boolean saveIfStranger(Frame frame) {
         ResidentObject resident = frame.resident;
         if (!frame.tasks().isStranger()

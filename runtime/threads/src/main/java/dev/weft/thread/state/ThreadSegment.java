@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * call that led to it. Frames that wait may be {@linkplain FrameStack unwound}, and then go on on a new Java thread.
  *
  * <p>This class says which thread that is, where it is, and whether it lives. Each other concern is in a file of its own. Every segment has
- * the layers {@link SegmentHead}, {@link SegmentParking}, {@link SegmentLease}, {@link SegmentInterrupts}, {@link SegmentDeps},
- * {@link SegmentLoading}, {@link SegmentActivity}, {@link SegmentMonitors}, {@link SegmentCalls} and {@link SegmentStack}.
+ * the layers {@link SegmentHead}, {@link SegmentParking}, {@link SegmentLease}, {@link SegmentVoucher}, {@link SegmentInterrupts}, {@link SegmentDeps},
+ * {@link SegmentLoading}, {@link SegmentActivity}, {@link SegmentMonitors}, {@link SegmentCalls}, {@link SegmentStack} and {@code Progress}.
  *
  * <p>Fields are guarded by the loop lock unless they say otherwise, here and in the layers.
  */

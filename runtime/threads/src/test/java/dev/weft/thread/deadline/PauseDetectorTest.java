@@ -42,7 +42,6 @@ class PauseDetectorTest {
         assertThat(overloaded.withoutPauses(now)).isEqualTo(now);
     }
 
-    /** history/11 */
     @Test
     void threadsThatQueueThroughPausesShowNoLoad() {
         PauseDetector stuttering = new PauseDetector(0);

@@ -18,7 +18,6 @@ class FailedHandlerOrderTest {
         return new Stuck(thread, List.of(MONITOR, Stuck.YIELDS));
     }
 
-    /** recheck3/07 */
     @Test
     void theTurnPassesWithinAMemberThoughTheViewLagsBehind() {
         List<Stuck> own = List.of(yielding(FIRST), yielding(SECOND));

@@ -137,7 +137,7 @@ class FieldDiffTest {
         assertThat(codec.compare(yard, state, () -> {}).differing(-1)).isEqualTo(bits("first"));
     }
 
-    /** core3/03. Without the table, a reader's own scratch could be any part that the holder has dropped. */
+    /** Without the table, a reader's own scratch could be any part that the holder has dropped. */
     @Test
     void anUndoingThatKeepsAChangedFieldStillKnowsWhatWasSaved() {
         codecs.keepTables();
@@ -159,7 +159,6 @@ class FieldDiffTest {
         int rounds;
     }
 
-    /** core3/02 */
     @Test
     void anImmutableObjectThatASavedFieldSharesWithAnotherStaysOne() {
         codecs.keepTables();

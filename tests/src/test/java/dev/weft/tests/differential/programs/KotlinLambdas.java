@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Lambdas as Kotlin compiles them: static bodies, which take their object as an argument. Shows connect3/09. */
+/** Lambdas as Kotlin compiles them: static bodies, which take their object as an argument. */
 public final class KotlinLambdas {
     private KotlinLambdas() {}
 

@@ -113,7 +113,6 @@ public final class Libraries {
         }
     }
 
-    /** tools3/05 */
     public static Object aTableFindsConstantsThatHoldALambda(Run run) {
         Tariff tariff = run.get(Tariff.class);
         return List.of(

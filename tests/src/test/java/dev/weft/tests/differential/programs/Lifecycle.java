@@ -104,7 +104,7 @@ public final class Lifecycle {
         }
     }
 
-    /** core3/07. The book is idle between its calls, so each loads it. */
+    /** The book is idle between its calls, so each loads it. */
     public static Object aLoadDoesNotMakeADeletedKeyAnew(Run run) {
         List<Object> seen = new ArrayList<>();
         for (Class<?> type : List.of(Customer.class, Supplier.class)) {
@@ -152,7 +152,6 @@ public final class Lifecycle {
         }
     }
 
-    /** core3/06 */
     @Differs({"refused: ", "which then changed Login.user"})
     public static Object anAssignmentAfterDeletingIsRefusedEvenIfItGivesTheOldValue(Run run) {
         Login login = run.get(Login.class);

@@ -61,7 +61,6 @@ public final class Loads {
         final transient int rate = config().rate;
     }
 
-    /** field/18, leads/12 */
     public static Object anInitialiserReadsAnotherObjectsField(Run run) throws Exception {
         return run.get(Pricer.class).price() + " " + run.box(1).call(Quote::new).rate;
     }
@@ -78,7 +77,6 @@ public final class Loads {
         }
     }
 
-    /** field/03 */
     @Differs({"RefusedError", "Tour.stops", "transient"})
     public static Object aComparatorReadsItsObjectsCache(Run run) {
         return run.get(Tour.class).plan();
@@ -136,7 +134,6 @@ public final class Loads {
         }
     }
 
-    /** field/02 */
     public static Object sharedKeysBecomeEqual(Run run) {
         Truck truck = run.fresh(Truck.class, 1);
         truck.register("new");
@@ -179,7 +176,6 @@ public final class Loads {
         }
     }
 
-    /** field/06 */
     public static Object aConstantDiffersByProcess(Run run) {
         Registry registry = run.get(Registry.class);
         List<Object> seen = registry.look(Worker.ME, Worker.MY_ID, Worker.NOBODY);
@@ -214,7 +210,6 @@ public final class Loads {
         }
     }
 
-    /** field/21 */
     public static Object aLoggerOfTheApplicationsOwn(Run run) {
         run.get(Job.class).step();
         return run.get(Job.class).lines();
@@ -229,7 +224,6 @@ public final class Loads {
         }
     }
 
-    /** field/22 */
     @SuppressWarnings("ReferenceEquality")
     public static Object aLiteralOfAClassThatIsOnlyCalled(Run run) {
         return run.get(Door.class).state() == Door.OPEN;

@@ -235,7 +235,6 @@ public final class Locks {
         }
     }
 
-    /** core3/05 */
     public static Object aStampedLockInAPartExcludesWhileItsObjectIsIdle(Run run) {
         Stripes stripes = run.get(Stripes.class);
         long stamp = stripes.tryLock("north");

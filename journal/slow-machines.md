@@ -107,8 +107,17 @@ My first version counted the wait at the primary as a search, so a call failed i
 
 The search also counted all of a call's wait before its first look. So one that had been in a lobby for 3 s failed at once if its object had left meanwhile. By the code, that alone explains the first run's 63.
 
-A call that its node has not read cannot be named to its origin, so in a large cluster nothing excused it. Any marked node now does, unless a shard has failed over.
-The price: there, short pauses that add up bring their error after 30 s, and not after 4.
+A call that its node has not read cannot be named to its origin, so in a large cluster nothing excused it. At first any marked node excused every call, unless a shard had failed over.
+But at 400 nodes some node is nearly always marked. In `lost_beside_a_slow_node` a kill, a pause, a stuck loop and a cut link still brought their errors in time, by evictions.
+A link that swallows messages did not, nor did pauses in a row. By the code, nor would the links of clients beyond the quota for evictions.
+
+| option | verdict |
+| --- | --- |
+| Senders note the calls that they send to a marked node | Not built. It misses those that left before the verdict, which takes 3 s |
+| Excuse all calls while a marked node says that it is overloaded | Not built. One that is behind at a hot key says so for ever |
+| **Follow the overdue call, and see whether its way leads to a marked node** | Built, and run only in the simulation. It costs nothing until a call has been held up for 1.5 s, and then a message for each hop in each 1.5 s, in a cluster of any size. None goes to a marked node |
+
+The same review found that `tryLock`, and a thread that came back to its private lock, waited with the crowd for up to 20 s. They now go through.
 
 **Late interrupts.** Of the first run's 4,361, 2,591 came from a sender that was late to several machines at once, most from one client whose host withheld 47% of its time. Its loop logged few stalls.
 The head's machine or process stood still for 541, the sender for 195, and 300 were at a machine that was late for several senders. For 565 nothing is known, and 169 were not listed.

@@ -297,11 +297,25 @@ class SimulationTest {
         assertPasses(2, Scenario.CROWD_MEETS_AN_OVERLOADED_BORROWER);
         assertPasses(4, Scenario.CROWD_MEETS_A_CALM_BORROWER);
         assertPasses(10, Scenario.CROWD_OUTLIVES_ITS_BORROWER);
+        assertPasses(4, Scenario.CROWD_MEETS_LOCKS);
     }
 
     @Test
     void aSlowNodeOfALargeClusterFailsNoCallThatItHasYetToRead() throws InterruptedException {
         assertPasses(2, Scenario.SLOW_NODE_READS_LATE);
+        assertPasses(2, Scenario.UNREAD_FURTHER_ON);
+    }
+
+    @Test
+    void norOneThatWaitsForItsHandOverOrItsWrite() throws InterruptedException {
+        assertPasses(2, Scenario.SLOW_HAND_OVER);
+        assertPasses(2, Scenario.BORROWERS_WRITE_IS_TAKEN_LATE);
+    }
+
+    @Test
+    void aSlowNodeDelaysNoErrorOfACallThatItHasNoPartIn() throws InterruptedException {
+        assertPasses(12, Scenario.LOST_BESIDE_A_SLOW_NODE);
+        assertPasses(2, Scenario.FREEZES_BESIDE_A_SLOW_NODE);
     }
 
     @Test

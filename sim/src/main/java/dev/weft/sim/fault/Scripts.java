@@ -66,6 +66,10 @@ public final class Scripts {
         return new StutterScripts(cluster, faults, workload, this);
     }
 
+    public BesideSlowScripts besideSlow() {
+        return new BesideSlowScripts(cluster, faults, workload, this);
+    }
+
     public TravelScripts travels() {
         return new TravelScripts(cluster, faults, workload, this);
     }

@@ -8,14 +8,19 @@ import dev.weft.placement.Layout;
 import dev.weft.placement.Node;
 import dev.weft.sim.cluster.Cluster;
 import dev.weft.sim.cluster.MemberHost;
+import dev.weft.sim.cluster.Stack;
 import dev.weft.sim.load.Observer;
 import dev.weft.sim.load.Place;
 import dev.weft.sim.load.Plan;
 import dev.weft.sim.load.Step;
 import dev.weft.sim.load.Workload;
 import dev.weft.sim.world.Timeline;
+import dev.weft.spi.Signals;
+import dev.weft.thread.state.ThreadSegments;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.stream.Stream;
 
 /** Nodes stand still again and again, each time too briefly to lose anything, or are slow in other ways. */
@@ -26,6 +31,7 @@ public final class StutterScripts {
     private final Workload workload;
     private final Scripts scripts;
     private int callsOnBorrower;
+    private boolean hasTriedLock;
 
     StutterScripts(Cluster cluster, Faults faults, Workload workload, Scripts scripts) {
         this.cluster = cluster;
@@ -71,6 +77,39 @@ public final class StutterScripts {
                         List.of(slow),
                         20 * SECOND,
                         () -> cluster.wires.cut((from, to) -> from != to && (from == slow || to == slow))));
+    }
+
+    /** While such a crowd waits, a thread comes back to its private lock in the object, and another has a time limit for the monitor. Neither waits. */
+    public void crowdMeetsLocks() {
+        Ref hot = scripts.objectsApart(1).getFirst();
+        Objects.requireNonNull(crowdMeetsABorrower(20 * SECOND, 20 * SECOND).process())
+                .overload();
+        if (timeline.chance(0.5)) {
+            Plan holder = workload.lockBetweenCalls(hot, 13 * SECOND, cluster.clients.getFirst());
+            faults.after(17 * SECOND, () -> scripts.expect(holder.succeeded, "P2", holder + " is kept from its lock"));
+            return;
+        }
+        faults.after(13 * SECOND, () -> {
+            Stack stack = Scripts.stack(cluster.clients.getFirst());
+            stack.process.newThread(() -> tryLock(stack, hot), Workload.OPEN).start();
+        });
+        faults.after(15 * SECOND, () -> scripts.expect(hasTriedLock, "Progress", "a tryLock of 50 ms has taken 2 s"));
+    }
+
+    private void tryLock(Stack stack, Ref ref) {
+        Signals signals = stack.threads.signals();
+        long monitor = Objects.requireNonNull(ThreadSegments.of(Thread.currentThread()))
+                .monitorName(ref);
+        int scope = signals.begin(Signals.Kind.TRY_LOCK, Duration.ofMillis(50), monitor);
+        try {
+            stack.threads.enter(ref);
+            stack.threads.exit(ref);
+        } catch (CancellationException _) {
+            timeline.trace(() -> "the monitor is taken");
+        } finally {
+            signals.end(scope);
+        }
+        hasTriedLock = true;
     }
 
     /** The node is only slow, and the sleeper stays for long. The calls soon go to it again. */

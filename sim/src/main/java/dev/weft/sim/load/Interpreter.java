@@ -202,6 +202,8 @@ final class Interpreter {
             }
             case INTERRUPT -> interrupt(step.plan, Objects.requireNonNull(step.plan.target));
             case ASK -> ask(Objects.requireNonNull(step.plan.target));
+            case LOCK -> threads.pin(1);
+            case UNLOCK -> threads.pin(-1);
             case WRITE -> write(step, 0);
             case WAKE_UP -> threads.keepWakeUp(Workload.wakeUpOf(ref(step)));
             case MARK -> mark(step);

@@ -28,6 +28,9 @@ public final class Step {
         INTERRUPT,
         /** Asks whether another thread is alive. */
         ASK,
+        /** Takes a lock of the JDK's, which may be held from one call to the next. Only the runtime's count of it is real. */
+        LOCK,
+        UNLOCK,
         WRITE,
         /** A write to the field that no monitor guards. */
         MARK,

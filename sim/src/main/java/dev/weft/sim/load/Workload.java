@@ -289,6 +289,18 @@ public final class Workload {
         return plan;
     }
 
+    /** Starts a thread that takes a private lock in the object, and gives it back in another call, so much later. */
+    public Plan lockBetweenCalls(Ref ref, long nanos, MemberHost origin) {
+        Plan plan = new Plan(plans.size(), false);
+        plans.add(plan);
+        int object = objects().indexOf(ref);
+        plan.root.add(Step.Kind.VISIT, object).add(Step.Kind.LOCK, -1);
+        plan.root.add(Step.Kind.SLEEP, -1).nanos = nanos;
+        plan.root.add(Step.Kind.VISIT, object).add(Step.Kind.UNLOCK, -1);
+        launch(plan, origin);
+        return plan;
+    }
+
     /** Starts a thread that makes one call, with the object's monitor or without. */
     public Plan call(Ref ref, boolean locks, MemberHost origin) {
         Plan plan = new Plan(plans.size(), false);

@@ -6,9 +6,12 @@ import dev.weft.loop.Loop;
 import dev.weft.membership.Membership;
 import dev.weft.membership.View;
 import dev.weft.model.Ref;
+import dev.weft.placement.Layout;
+import dev.weft.placement.ShardMap;
 import dev.weft.replication.Shards;
 import dev.weft.thread.message.Message;
 import dev.weft.thread.message.Messenger;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -37,6 +40,9 @@ public final class LocalMember implements Messenger {
 
     /** Whether this incarnation has raised {@link Attention} for want of a lease. */
     private boolean lapsing;
+
+    private ShardMap searched = Layout.EMPTY;
+    private LongSet lagging = LongSet.of();
 
     /** @param shards null on a client */
     public LocalMember(
@@ -79,6 +85,16 @@ public final class LocalMember implements Messenger {
     public boolean isNode(long member) {
         View.Member found = view().member(member);
         return found != null && found.isNode();
+    }
+
+    /** See {@link ShardMap#laggingNodes}. Under the loop lock. */
+    @SuppressWarnings("ReferenceEquality") // most callers meet the same map
+    public LongSet laggingNodes() {
+        if (view().shards() != searched) {
+            searched = view().shards();
+            lagging = searched.laggingNodes();
+        }
+        return lagging;
     }
 
     /** Whether every node has declared dead the threads that this member's view kills. */

@@ -78,7 +78,7 @@ public final class Owners {
             return false;
         }
         ShardMap map = local.view().shards();
-        if (map.count() == 0 || map.isRecovering(route.shard) || awaitsRestore(route)) {
+        if (map.count() == 0 || map.isRecovering(route.shard) || awaitsRestore(route) || awaitsAStuckThread(route)) {
             return false;
         }
         ResidentObject found = route.op.isForShard() ? null : residents.get(route.shard, route.ref);
@@ -109,11 +109,15 @@ public final class Owners {
         if (local.serves(route.shard) && !local.shards().isAtHand(route.shard, route.ref)) {
             return "its state is on disk, and no copy of that could be read in time";
         }
-        boolean shardIsKept = local.view().hasUnclaimedLoans(route.shard)
-                && !local.view().stuck().isEmpty();
-        return shardIsKept || isLockedByStuck.test(route.ref)
+        return awaitsAStuckThread(route)
                 ? "it has lost its node, and stays closed until a dead thread has stopped; see `weft locks`"
                 : "its shard has no primary with enough intact copies";
+    }
+
+    private boolean awaitsAStuckThread(Route route) {
+        boolean shardIsKept = local.view().hasUnclaimedLoans(route.shard)
+                && !local.view().stuck().isEmpty();
+        return shardIsKept || isLockedByStuck.test(route.ref);
     }
 
     private boolean awaitsRestore(Route route) {

@@ -1,8 +1,6 @@
 package dev.weft.thread.call;
 
 import dev.weft.model.Ref;
-import dev.weft.placement.Layout;
-import dev.weft.placement.ShardMap;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
 import dev.weft.thread.message.Inbox;
@@ -10,8 +8,8 @@ import dev.weft.thread.message.Op;
 import dev.weft.thread.resident.LoanMessages.AskCalm;
 import dev.weft.thread.resident.LoanMessages.Calm;
 import dev.weft.thread.resident.Loans;
+import dev.weft.thread.state.SegmentSignals;
 import dev.weft.thread.state.ThreadSegment;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -53,9 +51,6 @@ final class SlowBorrowers {
     private final Set<Lending> calm = new LinkedHashSet<>();
     private boolean isLookDue;
 
-    private ShardMap map = Layout.EMPTY;
-    private LongSet lagging = LongSet.of();
-
     SlowBorrowers(LocalMember local, Loans loans) {
         this.local = local;
         this.loans = loans;
@@ -89,12 +84,18 @@ final class SlowBorrowers {
         return true;
     }
 
-    /** A thread that has a part on the borrower may be what keeps the object there. One with a signal must get on to act on it. */
+    /**
+     * A thread that has a part or a private lock on the borrower may be what keeps the object there. One with a signal must get on to act on
+     * it, and so must a {@code tryLock}, since only the owner ends that.
+     */
     private static boolean isNewcomer(Route route, long borrower) {
+        SegmentSignals signals = route.segment.signals();
         return (route.op == Op.INVOKE || route.op == Op.ENTER)
                 && !Resumption.isOne(route.payload)
                 && !route.segment.callChain().names(borrower)
-                && !route.segment.isInterrupted();
+                && !route.segment.locks().anchorMembers().contains(borrower)
+                && !route.segment.isInterrupted()
+                && (signals == null || !signals.isUrgent());
     }
 
     /** The wait counts as progress, so an eviction must end it if the borrower is lost (P6). */
@@ -102,13 +103,8 @@ final class SlowBorrowers {
         return local.membership.evictsInTime();
     }
 
-    @SuppressWarnings("ReferenceEquality") // most calls meet the same view
     private boolean lags(long member) {
-        if (local.view().shards() != map) {
-            map = local.view().shards();
-            lagging = map.laggingNodes();
-        }
-        return lagging.contains(member);
+        return local.laggingNodes().contains(member);
     }
 
     private Map<Ref, Crowd> ask(Lending lending) {

@@ -1,6 +1,8 @@
 package dev.weft.thread.deadline;
 
 import dev.weft.model.ThreadId;
+import dev.weft.thread.base.Limits;
+import dev.weft.thread.head.Outcall;
 import dev.weft.thread.message.Baggage;
 import dev.weft.thread.message.Message;
 import dev.weft.thread.message.OutageLength;
@@ -62,6 +64,49 @@ public final class DeadlineMessages {
         @Override
         public void write(Out out) {
             Baggage.writeNumbers(out.u8(TAG).bool(all), threads);
+        }
+    }
+
+    /**
+     * From an origin, towards the head of an overdue call: may a slow node be what holds it up? See {@code SlowPaths}.
+     *
+     * @param depth with the hop, it names the call that is being followed, as in {@code Follow}
+     * @param stepsLeft it ends a search that edits have led in a circle
+     */
+    public record AskIfSlow(ThreadId thread, int depth, long hop, int stepsLeft) implements Message {
+        public static final int TAG = 36;
+
+        /** For the origin itself. */
+        static AskIfSlow first(ThreadId thread) {
+            return new AskIfSlow(thread, 0, Outcall.STAYS, Limits.CALL_DEPTH);
+        }
+
+        public AskIfSlow following(int callDepth, long callHop) {
+            return new AskIfSlow(thread, callDepth, callHop, stepsLeft - 1);
+        }
+
+        public static AskIfSlow read(In in) {
+            return new AskIfSlow(ThreadId.read(in), in.count(), in.i64(), in.count());
+        }
+
+        @Override
+        public void write(Out out) {
+            thread.write(out.u8(TAG));
+            out.varint(depth).i64(hop).varint(stepsLeft);
+        }
+    }
+
+    /** Answers {@link AskIfSlow} with yes. Nobody answers no. */
+    public record IsSlow(ThreadId thread) implements Message {
+        public static final int TAG = 37;
+
+        public static IsSlow read(In in) {
+            return new IsSlow(ThreadId.read(in));
+        }
+
+        @Override
+        public void write(Out out) {
+            thread.write(out.u8(TAG));
         }
     }
 

@@ -9,6 +9,7 @@ import dev.weft.thread.base.SlicedScan;
 import dev.weft.thread.deadline.DeadlineMessages.AskVouchers;
 import dev.weft.thread.deadline.DeadlineMessages.Heartbeat;
 import dev.weft.thread.deadline.DeadlineMessages.Held;
+import dev.weft.thread.deadline.DeadlineMessages.IsSlow;
 import dev.weft.thread.deadline.DeadlineMessages.Unserved;
 import dev.weft.thread.deadline.DeadlineMessages.Vouched;
 import dev.weft.thread.head.PendingCall;
@@ -116,6 +117,7 @@ public final class Deadlines {
     public void register(Inbox inbox) {
         inbox.on(Heartbeat.TAG, (from, in) -> heard(from, Heartbeat.read(in)));
         inbox.on(Held.TAG, (_, in) -> told(Held.read(in)));
+        inbox.on(IsSlow.TAG, (_, in) -> told(IsSlow.read(in)));
         inbox.on(AskVouchers.TAG, (from, in) -> asked(from, AskVouchers.read(in)));
         inbox.on(Unserved.TAG, (_, in) -> told(Unserved.read(in)));
     }
@@ -342,6 +344,13 @@ public final class Deadlines {
         }
     }
 
+    private void told(IsSlow answer) {
+        Watch watch = watch(segments.get(answer.thread()));
+        if (watch != null) {
+            surroundings.isSlow(watch);
+        }
+    }
+
     private void told(Unserved unserved) {
         ThreadSegment segment = segments.get(unserved.thread());
         Watch watch = watch(segment);
@@ -397,6 +406,8 @@ public final class Deadlines {
         watch.progressAt = peers.clock() - (paused ? Math.min(age(call), Heartbeats.PERIOD_NANOS) : age(call));
         watch.unservedAt = watch.progressAt;
         watch.heldUntil = watch.progressAt;
+        watch.slowUntil = watch.progressAt;
+        watch.askedIfSlowAt = watch.progressAt;
         watch.outage = waitedToJoin ? OutageLength.SHORT : OutageLength.NONE;
         return watch;
     }
@@ -458,6 +469,7 @@ public final class Deadlines {
             return false;
         }
         judgePace(watch);
+        surroundings.askIfSlow(watch);
         boolean mayGrow = judgeOutage(watch);
         boolean excused = isExcused(watch);
         long used = usedNanos(watch);

@@ -1,11 +1,12 @@
 package dev.weft.thread.deadline;
 
 import dev.weft.membership.View;
-import dev.weft.placement.Layout;
 import dev.weft.placement.ShardMap;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
+import dev.weft.thread.deadline.DeadlineMessages.AskIfSlow;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -21,6 +22,12 @@ final class Surroundings {
 
     /** A large cluster may always have some slow node, so that excuses no call for longer than this. */
     private static final long LONGEST_UNREAD_NANOS = 30_000 * Limits.MILLI;
+
+    /** An origin asks about a call that has been held up for this long, and again after as long. Its scan may add a period. */
+    private static final long ASK_NANOS = 1_500 * Limits.MILLI;
+
+    /** How long the answer stands. A fault just after it must still bring its error within 5 s. */
+    private static final long SLOW_NANOS = 3_500 * Limits.MILLI;
 
     private final LocalMember local;
     private final Peers peers;
@@ -53,15 +60,19 @@ final class Surroundings {
 
     private boolean excusesAll;
 
-    /** Whether that map marks any node, in a cluster so large that one busy member does not excuse all calls. */
+    /** Whether the map marks any node, in a cluster so large that one busy member does not excuse all calls. */
     private boolean hasSlowNodes;
 
-    private ShardMap searched = Layout.EMPTY;
+    private LongSet lagging = LongSet.of();
+
+    /** When a node was last added to those, by {@link Peers#clock}. */
+    private long markedAt;
 
     Surroundings(LocalMember local, Peers peers) {
         this.local = local;
         this.peers = peers;
         allHeldUntil = peers.clock();
+        markedAt = allHeldUntil;
         anyTroubleNanos = local.loop.nanoTime() - Limits.START_WAIT_NANOS; // long before any call that it can meet
         wideTroubleNanos = anyTroubleNanos;
         outageNanos = anyTroubleNanos;
@@ -95,13 +106,25 @@ final class Surroundings {
         return excusedAll && !excusesAll;
     }
 
-    @SuppressWarnings("ReferenceEquality") // most ticks meet the same map
     private void noteSlowNodes(int members) {
-        if (local.view().shards() != searched) {
-            searched = local.view().shards();
-            hasSlowNodes =
-                    !Limits.isWidespread(1, members) && !searched.laggingNodes().isEmpty();
+        LongSet before = lagging;
+        lagging = local.laggingNodes();
+        markedAt = before.containsAll(lagging) ? markedAt : peers.clock();
+        hasSlowNodes = !Limits.isWidespread(1, members) && !lagging.isEmpty();
+    }
+
+    /** A node that is far behind has calls that it has not even read, and so cannot name. Others must say that the call's way leads there. */
+    void askIfSlow(Watch watch) {
+        long now = peers.clock();
+        boolean isDue = now - watch.askedIfSlowAt >= ASK_NANOS || markedAt - watch.askedIfSlowAt > 0;
+        if (isDue && now - watch.progressAt >= ASK_NANOS && mayAwaitASlowNode(watch)) {
+            watch.askedIfSlowAt = now;
+            local.send(local.self, AskIfSlow.first(watch.segment.id));
         }
+    }
+
+    void isSlow(Watch watch) {
+        watch.slowUntil = peers.clock() + SLOW_NANOS;
     }
 
     private void noteTrouble(int members) {
@@ -140,10 +163,10 @@ final class Surroundings {
                 || (evictsInTime
                         && !busyUntil.isEmpty()
                         && (watch.heldUntil - peers.clock() > 0 || anyMember(watch, busyUntil::containsKey)))
-                || mayAwaitASlowNode(watch);
+                || (watch.slowUntil - peers.clock() > 0 && mayAwaitASlowNode(watch));
     }
 
-    /** A node that is far behind has calls that it has not even read, and so cannot name. While no fault shows, that is the likely cause. */
+    /** A slow node is the likely cause only while no fault shows. */
     private boolean mayAwaitASlowNode(Watch watch) {
         long heldUp = peers.clock() - watch.progressAt;
         return hasSlowNodes

@@ -30,6 +30,12 @@ final class Watch {
     /** Until then a busy member's word that it has a part of the call stands. */
     long heldUntil;
 
+    /** Until then the word stands that a slow node may hold it up. */
+    long slowUntil;
+
+    /** When the origin last asked for that word. */
+    long askedIfSlowAt;
+
     /** Whether it is among the {@link Rests}. */
     boolean atRest;
 

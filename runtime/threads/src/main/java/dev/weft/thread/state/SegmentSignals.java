@@ -204,6 +204,11 @@ public final class SegmentSignals extends Signals {
         }
     }
 
+    /** Whether it has a signal, or is in the wait of a {@code tryLock}. */
+    public boolean isUrgent() {
+        return mayEndEntry();
+    }
+
     /** Comes before each try to take the monitor. A load is not the thread's own work, so no signal ends it. */
     public void checkEntry(Ref object, boolean isTaken) {
         boolean isDue = timerNanos != NEVER && segment.loop().heldNanos() - timerNanos >= 0;

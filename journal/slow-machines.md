@@ -118,6 +118,7 @@ A link that swallows messages did not, nor did pauses in a row. By the code, nor
 | **Follow the overdue call, and see whether its way leads to a marked node** | Built, and run only in the simulation. It costs nothing until a call has been held up for 1.5 s, and then a message for each hop in each 1.5 s, in a cluster of any size. None goes to a marked node |
 
 The same review found that `tryLock`, and a thread that came back to its private lock, waited with the crowd for up to 20 s. They now go through.
+And a borrower that kept freezing for seconds never said that it was calm, so the crowd waited with no error. It now waits only once the borrower has said that it has a backlog. The table above was measured before that.
 
 **Late interrupts.** Of the first run's 4,361, 2,591 came from a sender that was late to several machines at once, most from one client whose host withheld 47% of its time. Its loop logged few stalls.
 The head's machine or process stood still for 541, the sender for 195, and 300 were at a machine that was late for several senders. For 565 nothing is known, and 169 were not listed.

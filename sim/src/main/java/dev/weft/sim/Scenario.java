@@ -58,6 +58,7 @@ enum Scenario {
     CROWD_OUTLIVES_ITS_BORROWER(6, scripts -> scripts.stutters().crowdOutlivesItsBorrower()),
     CROWD_MEETS_A_CALM_BORROWER(6, scripts -> scripts.stutters().crowdMeetsACalmBorrower()),
     SLOW_NODE_READS_LATE(40, scripts -> scripts.stutters().slowNodeReadsLate()),
+    CROWD_MEETS_A_FREEZING_BORROWER(6, scripts -> scripts.stutters().crowdMeetsAFreezingBorrower()),
     CROWD_MEETS_LOCKS(6, scripts -> scripts.stutters().crowdMeetsLocks()),
     LOST_BESIDE_A_SLOW_NODE(20, scripts -> scripts.besideSlow().chainIsLost()),
     FREEZES_BESIDE_A_SLOW_NODE(20, scripts -> scripts.besideSlow().freezesAddUp()),

@@ -298,6 +298,7 @@ class SimulationTest {
         assertPasses(4, Scenario.CROWD_MEETS_A_CALM_BORROWER);
         assertPasses(10, Scenario.CROWD_OUTLIVES_ITS_BORROWER);
         assertPasses(4, Scenario.CROWD_MEETS_LOCKS);
+        assertPasses(4, Scenario.CROWD_MEETS_A_FREEZING_BORROWER);
     }
 
     @Test

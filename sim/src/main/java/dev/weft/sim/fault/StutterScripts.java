@@ -14,6 +14,7 @@ import dev.weft.sim.load.Place;
 import dev.weft.sim.load.Plan;
 import dev.weft.sim.load.Step;
 import dev.weft.sim.load.Workload;
+import dev.weft.sim.world.SimProcess;
 import dev.weft.sim.world.Timeline;
 import dev.weft.spi.Signals;
 import dev.weft.thread.state.ThreadSegments;
@@ -112,9 +113,27 @@ public final class StutterScripts {
         hasTriedLock = true;
     }
 
-    /** The node is only slow, and the sleeper stays for long. The calls soon go to it again. */
+    /** The node's backlog ends soon after it is found slow, and the sleeper stays for long. The calls soon go to it again. */
     public void crowdMeetsACalmBorrower() {
-        crowdMeetsABorrower(40 * SECOND, 4 * SECOND);
+        SimProcess slow = Objects.requireNonNull(
+                crowdMeetsABorrower(40 * SECOND, 4 * SECOND).process());
+        slow.overload();
+        faults.after(9 * SECOND, slow::endOverload);
+    }
+
+    /** The slow node has no backlog, but runs for only moments between freezes of 1.5 s. Each call of the crowd ends within 5 s. */
+    public void crowdMeetsAFreezingBorrower() {
+        Ref hot = scripts.objectsApart(1).getFirst();
+        MemberHost slow = scripts.owner(hot);
+        workload.stop();
+        workload.sleepAtEndOf(List.of(hot), cluster.clients.getFirst(), 40 * SECOND);
+        faults.after(5 * SECOND, () -> faults.stutter(slow, 200 * MILLI, 8 * SECOND));
+        for (long at = 13 * SECOND; at < 25 * SECOND; at += 1_600 * MILLI) {
+            faults.after(at, () -> scripts.pause(slow, 1_500 * MILLI));
+        }
+        for (long at = 13 * SECOND; at < 18 * SECOND; at += 50 * MILLI) {
+            faults.after(at, () -> workload.timeAsProbe(workload.call(hot, false, timeline.any(cluster.clients))));
+        }
     }
 
     /** A slow node reads no call for 7 s, and so names none to its origin. The call must not fail, though a client is lost meanwhile. */

@@ -140,6 +140,10 @@ public final class SimProcess implements Loop {
         overloaded = true;
     }
 
+    public void endOverload() {
+        overloaded = false;
+    }
+
     @Override
     public boolean isOverloaded() {
         return overloaded;

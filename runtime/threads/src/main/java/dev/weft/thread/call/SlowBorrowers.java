@@ -1,5 +1,6 @@
 package dev.weft.thread.call;
 
+import dev.weft.link.Links.Lane;
 import dev.weft.model.Ref;
 import dev.weft.thread.base.Limits;
 import dev.weft.thread.base.LocalMember;
@@ -21,6 +22,9 @@ import java.util.Set;
  *
  * <p>The calls wait here until the object is home, or the borrower has been calm for so long that the object evidently cannot move. That
  * happens once for each hand-over, and only steers.
+ *
+ * <p>Their wait counts as progress, as one in its own queue would. So it begins only once the borrower has said that it has a backlog. One
+ * that merely keeps freezing may say nothing for long, and its callers are due their errors (P6).
  */
 final class SlowBorrowers {
     /** This many calls to one object go through. Most objects get no more, and a waiter may need one. */
@@ -49,6 +53,10 @@ final class SlowBorrowers {
     private final Map<Lending, Map<Ref, Crowd>> awaited = new LinkedHashMap<>();
 
     private final Set<Lending> calm = new LinkedHashSet<>();
+
+    /** Those of the awaited whose borrowers have said that they have a backlog. */
+    private final Set<Lending> overloaded = new LinkedHashSet<>();
+
     private boolean isLookDue;
 
     SlowBorrowers(LocalMember local, Loans loans) {
@@ -57,11 +65,16 @@ final class SlowBorrowers {
     }
 
     void register(Inbox inbox) {
-        inbox.on(AskCalm.TAG, (from, in) -> answerOnceCalm(from, AskCalm.read(in), 0, 0));
+        inbox.on(AskCalm.TAG, (from, in) -> answerOnceCalm(from, AskCalm.read(in), 0, 0, false));
         inbox.on(Calm.TAG, (from, in) -> {
             Calm answer = Calm.read(in);
-            calm.removeIf(lending -> !isCurrent(lending));
-            calm.add(new Lending(answer.shard(), answer.term(), from));
+            Lending answered = new Lending(answer.shard(), answer.term(), from);
+            if (answer.isSo()) {
+                calm.removeIf(lending -> !isCurrent(lending));
+                calm.add(answered);
+            } else if (awaited.containsKey(answered)) {
+                overloaded.add(answered);
+            }
         });
     }
 
@@ -78,6 +91,9 @@ final class SlowBorrowers {
         Crowd crowd = awaited.computeIfAbsent(lending, this::ask).computeIfAbsent(route.ref, _ -> new Crowd());
         if (crowd.calls < FIRST_CALLS) {
             crowd.calls++;
+            return false;
+        }
+        if (!overloaded.contains(lending)) {
             return false;
         }
         crowd.held.add(segment);
@@ -108,7 +124,7 @@ final class SlowBorrowers {
     }
 
     private Map<Ref, Crowd> ask(Lending lending) {
-        local.send(lending.borrower, new AskCalm(lending.shard, lending.term));
+        local.send(lending.borrower, Lane.URGENT, new AskCalm(lending.shard, lending.term));
         lookSoon();
         return new LinkedHashMap<>();
     }
@@ -123,6 +139,7 @@ final class SlowBorrowers {
     private void look() {
         isLookDue = false;
         awaited.entrySet().removeIf(entry -> release(entry.getKey(), entry.getValue()));
+        overloaded.retainAll(awaited.keySet());
         if (!awaited.isEmpty()) {
             lookSoon();
         }
@@ -149,13 +166,18 @@ final class SlowBorrowers {
 
     // On the borrower
 
-    private void answerOnceCalm(long primary, AskCalm question, int ticks, int calmTicks) {
+    private void answerOnceCalm(long primary, AskCalm question, int ticks, int calmTicks, boolean hasHadBacklog) {
         if (calmTicks == CALM_TICKS || ticks == MOST_TICKS) {
-            local.send(primary, new Calm(question.shard(), question.term()));
-        } else {
-            local.loop.schedule(
-                    Limits.TICK_NANOS,
-                    () -> answerOnceCalm(primary, question, ticks + 1, local.loop.isOverloaded() ? 0 : calmTicks + 1));
+            local.send(primary, Lane.URGENT, new Calm(question.shard(), question.term(), true));
+            return;
         }
+        boolean hasBacklog = local.loop.isOverloaded();
+        if (hasBacklog && !hasHadBacklog) {
+            local.send(primary, Lane.URGENT, new Calm(question.shard(), question.term(), false));
+        }
+        local.loop.schedule(
+                Limits.TICK_NANOS,
+                () -> answerOnceCalm(
+                        primary, question, ticks + 1, hasBacklog ? 0 : calmTicks + 1, hasHadBacklog || hasBacklog));
     }
 }

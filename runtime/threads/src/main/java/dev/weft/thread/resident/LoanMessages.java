@@ -67,17 +67,21 @@ public final class LoanMessages {
         }
     }
 
-    /** The answer. */
-    public record Calm(int shard, int term) implements Message {
+    /**
+     * The answer.
+     *
+     * @param isSo false in an earlier one, which says that the borrower has a backlog
+     */
+    public record Calm(int shard, int term, boolean isSo) implements Message {
         public static final int TAG = 20;
 
         public static Calm read(In in) {
-            return new Calm(in.count(), in.count());
+            return new Calm(in.count(), in.count(), in.bool());
         }
 
         @Override
         public void write(Out out) {
-            out.u8(TAG).varint(shard).varint(term);
+            out.u8(TAG).varint(shard).varint(term).bool(isSo);
         }
     }
 

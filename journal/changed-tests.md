@@ -75,3 +75,14 @@ No second reader has had these.
 | `CutOffTest` | A sleeper that lives on now fails an assertion, after the same limit | It was an exception, for which its mutant counted as missed |
 | The simulation's `Bank` | Like plans, its threads do not begin on a node that is being rolled | Seed 3124 of `transfers` began one on a process that had just been stopped, and the judge called its failure unexplained |
 | The mutant `forgets-a-decision-early` | `ForgettingTest` catches it | 3,124 seeds of `transfers` did not |
+
+### Placing, drains and the swarm
+
+A model that wrote none of the first three changes read them.
+
+| test or judge | verdict |
+| --- | --- |
+| `PlacerStormTest` | Justified. Copies may end 2 apart only among four machines, and only if the test's own search finds no move of a backup that would even them. Every rule on where copies lie is as it was |
+| `Stayers`, in the judge | Weaker by design, and justified, since a drain fails at its deadline what cannot move. The error must name that thread, that drain and that node. Plans, probes and movable waits are never excused, and the line excuses nothing else. But for other kinds it takes the product's word, so a hold that should have moved would pass. `holders_outlast_a_roll` still requires that. The check's drains now wait 15 s |
+| `SwarmTest` | Its limits and its exact counts of evictions are the same. It is stricter in that each stub's own view must show every shard as open. It is weaker in that a shard counts as served during its hand-over, so after the start one that never ended would pass. It silences a machine's four nodes, and no longer four of different machines |
+| `crowd_meets_a_calm_borrower` | Its borrower now has a backlog for the first 9 s, since no call waits for one that has none. The limit is the same, and its mutant is still caught. Nobody else has read this change |

@@ -296,9 +296,45 @@ These machines cannot run commands for each other. So each restarted itself once
 
 The questions: do plans still fail with no fault, now that a slow borrower's crowd is held at its primary? And in a roll, now that a returned node takes its load in steps?
 
+The build was 2a8172b2, on another set. The floor with `overlap` had a p50 of 37 ms (36 to 39), a p99 of 276 (228 to 434) and a p99.9 of 428 (379 to 690). Every counter was right.
+
+| seconds | | plans a second | typical, ms | slowest 1%: the median sample; the worst | failed plans |
+| --- | --- | --- | --- | --- | --- |
+| 0 to 60 | no fault; 2,000,000 objects | 7,710 | 38 | 206; 505 | 0 |
+| 65 to 120 | five machines have been starved since second 60 | 7,690 | 39 | 620; 4,604 | 0 |
+| 120 to 170 | no fault | 7,710 | 34 | 189; 345 | 0 |
+| 170 to 185 | a machine falls silent | 7,710 | 42 | 326; 637 | 2,132, the last after 3.2 s |
+| all 210 | as `bench-sum` gives them; p99.9 was 3,863 | 7,699 | 38 | 320 | |
+| 0 to 60 | 11,550 are offered, on 420,000 objects; p99.9 was 374 | 11,556 | 60 | 190 | 0 |
+| 25 to 190 | the first half of the roll, at 7,700 | 7,680 | 88 | 2,192; 13,623 | |
+| 190 to 352 | its second half | 7,740 | 196 | 7,238; 16,220 | 147 in the whole roll |
+| 365 to 600 | after it | 7,700 | 42 | 228; 657 | 0 |
+
+| of a machine's 2 cores | no fault: median | 90% | the most | late in the roll: median | 90% |
+| --- | --- | --- | --- | --- | --- |
+| computing: the carriers' own code | 0.23 | 0.28 | 0.35 | | |
+| computing: the compiler | 0.03 | 0.04 | 0.13 | 0.21 | 0.41 |
+| sending: the tunnel and its kernel threads | 0.64 | 0.69 | 0.73 | | |
+| sending: the carriers in the kernel | 0.10 | 0.11 | 0.12 | | |
+| disk: the log's threads in the kernel, and idle with a disk busy | 0.11 | | | | |
+| withheld by the host | 0.05 | 0.33 | 0.84 | | |
+| idle, waiting for messages | 0.74 | 0.87 | 1.01 | 0.31 | 0.46 |
+| *beside those:* carriers that are ready, and wait for a core | 0.43 | 0.75 | 1.24 | 1.45 | 1.97 |
+
+A plan took 14.1 ms of the machines' CPU and 39 packets, and the floor's 12.4 and 46.
+
+**No plan failed without a fault before the roll.** But twice in the starved minute p99 was 2.5 to 4.6 s for 10 s, which is the p99.9 that misses its bound. We did not find which machine that was.
+Of 736 late interrupts, 325 met a machine that stood still for 200 ms, and 28 such a process. Another 265 were late together with others of the same sender or the same machine, and 118 have no evidence.
+
+**The roll took 332 s, and outran the warming up.** A machine is back after about 40 s, but its compilers need minutes. So by the second half most of the fleet was cold, and its loops waited for cores.
+The kept examples of its failures all say that too few copies took writes. A smaller `--at-once` should trade time for that; it was not tried.
+Just after that window a host withheld nearly all of one machine for 6 s, while its nodes rehearsed. They were evicted, and about 800 more plans failed.
+
 ## 4,000 stub members on machines of their own
 
 The question, which one machine cannot answer as the stubs fill its cores: are the loops of three controllers with 4 cores each under 50% busy with 4,000 members, and do they recover from the loss of every lease in 60 s?
+
+[Its own page](tenfold.md) has the figures.
 
 ## 960 nodes with twice the load
 

@@ -82,7 +82,7 @@ class RandomClassesTest {
         Out walked = new Out();
         List<Object> parts = codecs.graphs.writeState(walked, body).objects();
         byte[] state = walked.toBytes();
-        Draft draft = codecs.codec.maybeDraft(body, last, null);
+        Draft draft = codecs.codec.maybeDraft(body, last, usedRoom(last));
         if (last.length < 16 << 10) {
             assertThat(draft.state()).isEqualTo(state);
         }
@@ -93,6 +93,15 @@ class RandomClassesTest {
         assertThat(walkedState(copy)).isEqualTo(state);
         assertSame(read, codecs.graphs.writeState(new Out(), copy).objects());
         return state;
+    }
+
+    /** A spare array has another object's state. Each byte of this one differs from the last state's, so none can be left unwritten. */
+    private static byte[] usedRoom(byte[] last) {
+        byte[] room = new byte[last.length];
+        for (int i = 0; i < room.length; i++) {
+            room[i] = (byte) ~last[i];
+        }
+        return room;
     }
 
     /** A body that lacks some of its collections is changed, and is then written as a whole one would be. */
@@ -111,7 +120,7 @@ class RandomClassesTest {
         int count = random.nextInt();
         type.getField("count").setInt(part, count);
         type.getField("count").setInt(whole, count);
-        Draft draft = partial.maybeDraft(null);
+        Draft draft = partial.maybeDraft(usedRoom(state));
         if (draft != null) {
             assertThat(draft.state()).isEqualTo(walkedState(whole));
         }

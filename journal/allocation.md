@@ -34,6 +34,7 @@ A node keeps at most 256 heads, one visit and 1 MB of states, whatever the clust
 
 **How reuse is kept safe.** A visit that was lost is never used again, since it may have broken off anywhere. A head is given back only by the one job or save that is due for it. What outlasts a head gets copies.
 `ReuseTest` sets every field by reflection, so a new field that is not cleared fails it. [A patch](attempts/poisoned-spares.patch) overwrites all that is given back, and with it 400 seeds and the tests of visits and travel passed.
+A review added checks that a head has one thing due at a time. They held through 2,300 seeds, and on four nodes with 30,000 small objects beside a feed, scans, a backup, a drain and a kill. `RandomClassesTest` writes its states over used arrays.
 
 **Wrong guess: that every head should have its room for tails.** A backlog has thousands of heads that are used once, and each would have cost 768 bytes more than before. A head now gets that room when it is used a second time.
 

@@ -22,3 +22,8 @@ The origin judges that when the call is 3.8 s old, and takes it only if it has s
   Its `interrupt()` never returned, so the check was wrong. It now counts an interrupt whose sender fails in its wait for a save as `leads/07`.
 - 9029 breaks `SlowCallsAreSpared`. A sleeping thread was "held up" while the controllers had had no majority for 3.4 s, which that check did not count as touching its members.
   The head had lost its lease 0.9 s into the sleep. The check now asks for the lease after the 1.5 s.
+
+## A later seed (open)
+
+Seed 8717 of commit 66cb852a breaks P6, and its cause has not been traced. A thread has a frame on a node that is cut off for 2.6 s, and is killed 0.7 s after that. The controllers have lost their majority meanwhile, so nobody is evicted.
+Its head sleeps elsewhere until 1.6 s into the cut, and then calls that node. It has no error 5 s after the cut began. The node's brief return may have begun its 4 s anew.

@@ -8,3 +8,8 @@ Neither case moved a cursor past a change.
 - **A reader whose process the cluster refused for good.** Each page failed as by a fault, and was asked for again. The poll now throws, with the cluster's reason. Test: `WholeShardTest`, with a pretended refusal.
 
 Both throw `IllegalStateException`, since a `RefusedError` tells a reader to discard all that it has.
+
+## Suspected: a sound state taken for unreadable
+
+This comes from reading the code, and has no test. `FailedReads` keeps a place's count until ten minutes pass without a failure, also through reads that work.
+A failure is any fetch after which the value is not at hand, as when another reader's large values have pushed it out of the cache. A hundred of those at one place would end a feed with `IllegalStateException`. Its cursor would stay valid.

@@ -356,3 +356,23 @@ Half of the machines had joined after 13 s, 90% after 17 and the last after 25. 
 ## 2,500 nodes
 
 The question, now that 960 have held: do 2,500 real nodes start, carry load and lose a machine, with every counter right and no healthy member evicted?
+
+**They start, carry the load and lose a machine with every counter right. But 14 healthy nodes were evicted at the start, and two of the eight clients collapsed.**
+
+The build was 14516197, with 420,000 objects and 20,000 shards. Only 500 machines could be had, so 417 ran six nodes each, and the controllers had 8 cores. The floor did not run.
+Above 256 machines that network delays a packet to a peer that has not been used for half a minute, by seconds when many begin at once.
+
+| | |
+| --- | --- |
+| joining: half of the machines; 90%; the last | 20, 25 and 32 s. The cluster was ready after 105 s |
+| healthy nodes evicted | 14, all for broken links between seconds 41 and 52, while each node dialled all the others. That network's delay may be the cause. None later |
+| six clients, at 962 plans a second each | p50 49 to 86 ms; p99 5.4 to 6.0 s. In the warm-up one of them had samples with a p99 of 280 to 860 ms. What raised it from about second 5 on is not known |
+| the silent machine | about 56 failed plans for each of those clients, the last after 3.6 s. One of them had 110 more with no fault |
+| the seventh client, whose host withheld one of its four cores | p99 15 s; 7,309 plans failed with no fault, and 306 had not ended when the run did |
+| the eighth, whose files we lost but for the summary | 776 plans a second, p50 9 s; 108,998 failed with no fault, and 2,217 had not ended. The kept errors say that a node had not answered it for 4 s |
+| a plan, on the nodes' machines | 45 ms of CPU and 80 packets, at a quarter of the load for each machine that 400 nodes have |
+| a client's machine | 13,400 packets a second, where it sends 6,400 among 400 nodes; the tunnel took 1.3 of its cores |
+| the leader, in its busiest 5 s | main loop 97% busy; lease loop 47%; 77 MB/s |
+
+**So what fails next is an origin's heartbeats with every node.** They double a client's packets, and a client that falls behind with them fails its own plans. We infer that from the counts and the errors, and took no profile.
+Whether the plans that had not ended were only late, or hung, is not known.

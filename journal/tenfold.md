@@ -71,6 +71,6 @@ In both of those two, stubs' leases lapsed for some seconds, and in a third they
 
 ## Not tried
 
-- Real nodes above 960, and stubs with peers or threads. Heartbeats between every origin and every node are as they were.
-- `weft status` and `weft threads` ran against 2,500 stubs, which answer no question. The console's `/metrics` and `weft bench` have not run at that size.
+- Stubs with peers or threads. Heartbeats between every origin and every node are as they were, and [at 2,500 real nodes](full-size.md#2500-nodes) they seem to fail next.
+- `weft status` and `weft threads` ran against 2,500 stubs, which answer no question. The console's `/metrics` has not run at that size.
 - A full restart still waits for every machine, and `/readyz` for the whole cluster to have been ready once.

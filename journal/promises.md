@@ -58,3 +58,41 @@
 
 The last row was missed, and so was `keeps-a-stale-attempt`, while two clusters shared the cores. **An overloaded node gives nearly every call a thread, so an overloaded check tries the plain path less.**
 In 40 s on quiet cores one node kept 3,500 attempts and 800 trials of cells, and on crowded ones under 100 in half that time.
+
+## The runs
+
+None lost a write or gave a wrong answer. [The guarantees](../docs/guarantees.md#what-has-been-measured) have the last, of half an hour. These had 6 cores, and the whole workload.
+
+| faults | nodes, plans a second | beside it | late | failed for no fault |
+| --- | --- | --- | --- | --- |
+| 12 kills, power cuts and lost tails | 5, 200 | builds | 362, at up to 24 s | 0 |
+| 7 stutters | 5, 200 | builds | 156, at up to 16 s | 7, in undoings |
+| 78 of the usual kinds, as root | 5, 200 | builds | 868, at up to 25 s | 4 |
+| 73 of the usual kinds, as root | 4, 100 | another cluster, at first | 191, at up to 17 s | 4, all beside that cluster |
+| 65 freezes, pauses and stutters | 4, 100 | nothing | 0 | 0 |
+| 60 power cuts and bad disks, as root | 4, 150, three visits in ten hot | nothing | 105, at up to 11 s | 0 |
+| 19 drains, rolls, lost zones and others, as root | 6, 60 | all of CI | 141, at up to 26 s | 29, in a drain 1 s after a power cut |
+
+Some of those 29 said that a shard had "no primary", while the map had one for each. A search for an owner ends after 3 s whatever the load, and has no other words for it. That is probably what an earlier overloaded run showed too.
+
+In the half hour, 208 late errors came from one event. Two controllers restarted 1.2 s apart, and began a new era 3.3 s after the second was up. Waiters had lived on until then, and their errors followed the eviction by 2.3 s.
+The judge also times a thread that a drain has named from any fault that touched it earlier. That made 5 findings, and was left as it is.
+
+## Earlier releases
+
+Shortly before 0.6.0's last fixes, a model checked its own record of 167,000 operations under 204 faults. It found no lost write and no two holders there, and 26 late signals on busy cores.
+Its aimed cases [found five bugs](testing-after-0.5.0.md#a-fourth-round-on-a60d78ef). On the release's code, 3 of the first 41,596 simulated seeds had an error after 5 s, and none lost a write.
+
+On that code, `weft check --root --nodes 5 --rate 300 --live 300 --seconds 1800` met 258 faults on overloaded cores, and **failed**. It lost no write and had no two holders. One of 38,725 cases of ATOMIC was wrong,
+[probably by the check's own mistake](bugs/teller-forgets-an-open-id.md). 318 cases were late, errors at up to 15.5 s.
+
+The runs below are of 0.5.0, shortly before its last changes. **None found anything lost or wrong, but most missed a time limit.** The machine's other cores were busy.
+The *second check* is one that a model wrote from the user's pages, without the code. It has 5 nodes.
+
+| check | late |
+| --- | --- |
+| The [hardest](checking-stored-data.md) `weft check --root`: 40 power cuts, lost machines and bad disks in 200 s, with 8 nodes on 8 cores at 2,000 plans a second | **It failed.** Of 295,755 cases of P6, one was late, at 5.2 s. So were 21 of 48,103 interrupts, at up to 299 ms. One waiter failed as held up after a power cut |
+| `weft check --root` with 38 kills, pauses, cuts and bad disks in 170 s, with 5 nodes on shared cores at 300 plans a second | **It failed.** One of 6,671 interrupts was late, at 229 ms. No error was |
+| The second check, on 8 cores: partitions, lost controllers, two faults at once, cold nodes, and kills of everything | No error. The last three had 20 late interrupts together, at up to 1.5 s |
+| The second check, on overloaded cores: kills of everything, and nodes that return cold or empty | **18, 521 and 1,593 cases in three runs.** In the worst, errors of calls that queued for locks took up to 59 s |
+| `bin/simulate` with 91,430 seeds and 411,183 faults | **6 seeds had an error after 5 s** |

@@ -75,6 +75,8 @@ public final class Resumptions {
             Resumption request = Resumption.read(call.takePayload());
             if (request.awaited() instanceof ForTails(byte[] reply)) {
                 call.reply = finishTails(call.segment, request.frame(), reply);
+            } else if (request.awaited() instanceof Waiting) {
+                prepareWaiter(call, request);
             } else {
                 prepare(call, request);
             }
@@ -106,6 +108,26 @@ public final class Resumptions {
                 : String.valueOf(cause);
         try (var _ = call.segment.loop().lock()) {
             call.segment.kill("its call in " + call.ref + " has moved, and could not be resumed: " + why);
+        }
+    }
+
+    /** Its usher is to wait for it meanwhile. */
+    private void prepareWaiter(Route call, Resumption request) {
+        Landing landing;
+        try (var _ = call.segment.loop().lock()) {
+            landing = landings.get(call.ref);
+            if (landing != null) {
+                landing.beginUnpacking();
+            }
+        }
+        try {
+            prepare(call, request);
+        } finally {
+            if (landing != null) {
+                try (var _ = call.segment.loop().lock()) {
+                    landing.endUnpacking();
+                }
+            }
         }
     }
 

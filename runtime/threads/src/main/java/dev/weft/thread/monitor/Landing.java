@@ -24,6 +24,7 @@ public final class Landing {
     private final @Nullable ThreadSegment[] arrived;
 
     private int missing;
+    private int unpacking;
     private @Nullable ThreadSegment usher;
     private @Nullable ThreadSegment holder;
 
@@ -48,6 +49,22 @@ public final class Landing {
 
     public int missing() {
         return missing;
+    }
+
+    /** A waiter has reached this node, and its frame is being made. {@link #endUnpacking} must follow. */
+    public void beginUnpacking() {
+        unpacking++;
+    }
+
+    /** That waiter has been admitted, or has failed. */
+    public void endUnpacking() {
+        if (--unpacking == 0 && usher != null) {
+            usher.wake();
+        }
+    }
+
+    public boolean isUnpacking() {
+        return unpacking > 0;
     }
 
     /** Returns whether the waiter is in time. */

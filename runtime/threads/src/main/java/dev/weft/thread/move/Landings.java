@@ -24,6 +24,9 @@ final class Landings {
     /** The usher gives up once no waiter has come for this long. One that has died on its way never does. */
     private static final long PATIENCE_NANOS = 2_000 * Limits.MILLI;
 
+    /** The same while a waiter is being unpacked, and so has not died on its way. A node that has just started may take seconds for that. */
+    private static final long UNPACKING_PATIENCE_NANOS = 15_000 * Limits.MILLI;
+
     private final LocalMember local;
     private final Application app;
     private final ResidentObjects residents;
@@ -160,7 +163,8 @@ final class Landings {
             } else if (lastWithProgress < number && lastProgressNanos - sinceNanos > 0) {
                 sinceNanos = lastProgressNanos; // waiters come about in the order of their objects
             }
-            boolean isOver = missing == 0 || usher.wakeAt(sinceNanos + PATIENCE_NANOS);
+            long patienceNanos = landing.isUnpacking() ? UNPACKING_PATIENCE_NANOS : PATIENCE_NANOS;
+            boolean isOver = missing == 0 || usher.wakeAt(sinceNanos + patienceNanos);
             if (isOver) {
                 landing.end();
             }

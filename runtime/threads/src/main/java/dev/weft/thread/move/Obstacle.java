@@ -26,13 +26,11 @@ public record Obstacle(@Nullable ThreadSegment thread, String why) {
         return found != null || holder == null ? found : new Obstacle(holder, "it holds the monitor");
     }
 
-    /** Each frame that keeps the object by what it does itself. One that only queues may yet move, once the holder has gone. */
+    /** Each frame that keeps the object here. */
     static List<Obstacle> ofFramesIn(ResidentObject resident) {
         List<Obstacle> found = new ArrayList<>();
         for (Frame frame : resident.frames.all()) {
-            boolean queues = frame.segment.awaitedMonitor() != null
-                    && !frame.segment.place().isWaiting();
-            String why = queues ? null : maybeWhy(frame);
+            String why = maybeWhy(frame);
             if (why != null) {
                 found.add(new Obstacle(frame.segment, why));
             }

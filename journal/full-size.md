@@ -376,3 +376,7 @@ Above 256 machines that network delays a packet to a peer that has not been used
 
 **So what fails next is an origin's heartbeats with every node.** They double a client's packets, and a client that falls behind with them fails its own plans. We infer that from the counts and the errors, and took no profile.
 Whether the plans that had not ended were only late, or hung, is not known.
+
+## The release on 100 machines
+
+The questions: where does the time go with the release's code, whose excuse for slow nodes is narrower? And does a roll of 8 machines at a time, in place of 12, fail no plan?

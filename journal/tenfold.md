@@ -20,7 +20,10 @@ Three controllers had a virtual machine of 4 cores each, and 40 machines of 2 co
 | the leader sends, MB/s: at rest; at most | 0.4; 116 | |
 
 Between 24 and 69 s the planner was evening out primaries and copies, with up to 1,075 moves at a time. The stubs then counted a shard as unserved during its hand-over, which `weft status` does not.
-The number of such shards rose and fell with the moves, so we take them for hand-overs. The stubs now count as the status does, but the run was not repeated.
+The number of such shards rose and fell with the moves, so we take them for hand-overs. The stubs now count as the status does.
+
+A second run, of 5a6fa324 on other machines, had them count so. All was served 31 s after the loss of every lease, and 4.2 and 4.3 s after a silent machine. The start took 27 s, in which 22 leases lapsed.
+The loops were 16 to 33% and 23 to 38% busy at rest, and **up to 64 and 60%** in that recovery. There were 4,012 evictions of 3,992 members in it, so 20 came on top, and none before.
 
 **What stands in the way.** On one machine, over a quarter of a lease loop's time is the kernel's `send`, and with `recv` and TLS it is half. So an epoch takes it about 0.3 s at this size, and a failover needs three or four in a row.
 Only fewer packets would help: a renewal for each machine, or a second lease loop. Primaries are uneven after a mass return, probably since a shard is led by one of the first two voters that are back.

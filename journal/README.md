@@ -138,6 +138,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Bugs and attempts
 
 - [`bugs/`](bugs) has a note for each bug, and [a list](fixed-by-release.md) says which release fixed what. A name such as `storage/06` in a note only labels the report that found the bug.
+- [The long suites on 0.7.0](release-0.7.0.md)
 - [How the fixes after 0.5.0 were tested](testing-after-0.5.0.md)
 - [The upgrade notes of earlier releases](upgrade-notes.md)
 - [`attempts/`](attempts) has designs that were built and lost, as patches that name their base commit.

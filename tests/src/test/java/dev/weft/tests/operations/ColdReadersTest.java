@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.ResourceLock;
 
 /** Backups and feeds on one node that keeps more than its memory holds. */
 class ColdReadersTest {
@@ -83,6 +84,7 @@ class ColdReadersTest {
 
     /** The old states take two fifths of the heap. */
     @Test
+    @ResourceLock("the one session of this JVM")
     void aBackupHasEachOldStateOnceThoughAllAreReplacedAfterItsFirstPage() throws Exception {
         try (TestCluster cluster = start("cold-backup");
                 Member tool = Member.start(MemberOptions.client(

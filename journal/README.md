@@ -85,6 +85,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Where the time goes at full size](full-size.md)
 - [The baseline](baseline.md)
+- [The three loads on 0.7.0](figures-0.7.0.md)
 - [Timing `peak` without hiding half of each plan](bench.md)
 - [The cost of a hop](hot-path.md)
 - [How long a hot lock is held](hot-locks.md)

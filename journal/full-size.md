@@ -380,3 +380,31 @@ Whether the plans that had not ended were only late, or hung, is not known.
 ## The release on 100 machines
 
 The questions: where does the time go with the release's code, whose excuse for slow nodes is narrower? And does a roll of 8 machines at a time, in place of 12, fail no plan?
+
+The build was 1f1fc808, on a third set, with the same faults as in the second run. Every counter was right, no running node was evicted, and no plan failed without a fault.
+
+| a plan | typical, ms | slowest 1% | slowest 0.1% | machines' CPU, ms | packets |
+| --- | --- | --- | --- | --- | --- |
+| **the limit:** the floor, `overlap` | 42 (33 to 51) | 228 (216 to 241) | 396 (305 to 402) | 10.9 | 46 |
+| Weft, all 210 s | **48** | **285** | **700** | 12.9 | 38 |
+| the median sample: no fault | 48 | 222 | | | |
+| from 5 s after five machines are starved | 45 | 233, and 856 in the worst | | | |
+| the 15 s after a machine falls silent | 41 | 373, and 1,139 in the worst | | | |
+
+The floor's variants `travel` and `direct` did not run. They were 1.8 to 2 times faster on earlier sets, so Weft is probably at over twice their p99.
+Half of the machines had joined after 14 s, 90% after 17 and the last after 21.
+
+| of a machine's 2 cores, in 50 quiet seconds | median | 90% | the most |
+| --- | --- | --- | --- |
+| computing: the carriers' own code | 0.25 | 0.31 | 0.37 |
+| computing: the collector and the compiler | 0.04 | | |
+| sending: the tunnel and its kernel threads | 0.53 | 0.60 | 0.64 |
+| sending: the carriers in the kernel | 0.09 | 0.11 | 0.13 |
+| disk: the log's threads in the kernel, and idle with a disk busy | 0.11 | | |
+| withheld by the host | 0.09 | 0.51 | 1.09 |
+| idle, waiting for messages | 0.79 | 0.99 | 1.16 |
+| *beside those:* carriers that are ready, and wait for a core | 0.39 | 0.88 | 1.68 |
+
+**The last were last because hosts withheld their cores.** The five whose carriers waited most had 0.5 to 1.1 cores withheld.
+The log has 308 late interrupts, with the warm-up's and those that `bench` does not time. For 92 the head's machine stood still for 200 ms, and for 13 its process. Another 152 were late together with others of one sender or machine, 7 met a shorter stall, and 44 none.
+Only the first 92 are the host's fault for certain, so the rate is not held.

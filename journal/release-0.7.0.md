@@ -75,3 +75,18 @@ Of 175, 58 were caught on this commit. Another 116 were caught earlier that day,
 
 `bin/test-upgrade` passed with 2,251 transactions, once its patch fitted the code again. The demo ran from each release's example jar on 109e6ff6.
 The fixtures of 0.7.0 were written on 603850d5, and `store-format-4` on 109e6ff6.
+
+## The simulation
+
+25,000 random seeds from 200,000 on ran on 14516197. None lost a write or gave a wrong answer. Eight had a call that had not ended after 5 s; one of those is mended, and [seven are not](bugs/rare-late-errors-in-the-simulation.md).
+The goal was 100,000, on the final code.
+
+## A timed test that failed in `bin/test`
+
+`PartitionUnderLoadTest` failed on 1f1fc808, on idle cores, and before that on a full machine. On the idle one, one probe of 891 began just before the power came back, and returned after 5.2 s.
+The nodes then took until 3.5 s after they had joined to serve their backlog. **Nothing was changed for it,** so it may fail again.
+
+Four builds then had three power cuts each, side by side, and none broke P6. The slowest probe that returned took 2.3 s on 109e6ff6, whose check has less code to load, and 3.2 s on 583d83ba.
+It took 3.4 s without the limit on computing threads, and 3.6 s also without 15af0ae7. So a cold start may have become slower, but not by those two.
+
+A second test of put-off edits through a compaction did not catch `snapshot-omits-cold-edits` either.

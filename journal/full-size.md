@@ -408,3 +408,6 @@ Half of the machines had joined after 14 s, 90% after 17 and the last after 21.
 **The last were last because hosts withheld their cores.** The five whose carriers waited most had 0.5 to 1.1 cores withheld.
 The log has 308 late interrupts, with the warm-up's and those that `bench` does not time. For 92 the head's machine stood still for 200 ms, and for 13 its process. Another 152 were late together with others of one sender or machine, 7 met a shorter stall, and 44 none.
 Only the first 92 are the host's fault for certain, so the rate is not held.
+
+**The roll of 8 machines at a time took 433 s, and failed no plan.** Every counter was right. Over its window of 600 s, p50 was 61 ms and p99 3,717, and 1,787 of 461,976 interrupts were late.
+The build and the machines differ from the roll that failed 147, so we cannot say that the lower limit was the cure.

@@ -84,7 +84,7 @@ The goal was 100,000, on the final code.
 ## A timed test that failed in `bin/test`
 
 `PartitionUnderLoadTest` failed on 1f1fc808, on idle cores, and before that on a full machine. On the idle one, one probe of 891 began just before the power came back, and returned after 5.2 s.
-The nodes then took until 3.5 s after they had joined to serve their backlog. **Nothing was changed for it,** so it may fail again.
+The nodes then took until 3.5 s after they had joined to serve their backlog. It passed on 583d83ba, but **nothing was changed for it,** so it may fail again.
 
 Four builds then had three power cuts each, side by side, and none broke P6. The slowest probe that returned took 2.3 s on 109e6ff6, whose check has less code to load, and 3.2 s on 583d83ba.
 It took 3.4 s without the limit on computing threads, and 3.6 s also without 15af0ae7. So a cold start may have become slower, but not by those two.

@@ -79,7 +79,7 @@ The fixtures of 0.7.0 were written on 603850d5, and `store-format-4` on 109e6ff6
 ## The simulation
 
 25,000 random seeds from 200,000 on ran on 14516197. None lost a write or gave a wrong answer. Eight had a call that had not ended after 5 s; one of those is mended, and [seven are not](bugs/rare-late-errors-in-the-simulation.md).
-The goal was 100,000, on the final code.
+25,000 more, from 300,000 on, ran on the code of 583d83ba, with nothing lost or wrong. Seeds 301198, 301533, 305562, 312619 and 324592 had such a call, and two showed `interrupt-behind-a-save`. The goal was 100,000 on that code.
 
 ## A timed test that failed in `bin/test`
 
